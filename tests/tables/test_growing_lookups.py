@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from contextvars import Context
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -55,7 +56,7 @@ async def test_rows_that_a_refresh_overtakes_do_not_stay_in_memory(tmp_path):
     lookups._read = lambda *_: entries.put(b"rows")
     entry = await lookups.complete(Entry(name="users", table="old"))
     assert await blobs.get(entry.lookup) == b"rows"
-    assert not blobs.drafts and not blobs.held
+    assert not blobs.drafts
 
 
 async def test_drafts_are_bounded_by_their_bytes_and_one_under_way_is_kept(tmp_path):
@@ -63,8 +64,8 @@ async def test_drafts_are_bounded_by_their_bytes_and_one_under_way_is_kept(tmp_p
     data = bytes(100 << 20)
     with entries.drafted("upload", b"rows"):
         for number in range(100):
-            blobs.drafts[str(number)] = {str(number): data}
-        assert len(blobs.drafts) == 5 and await blobs.get_or_draft("upload") == b"rows"
+            Context().run(blobs.drafts.add, str(number), {str(number): data})  # another's
+        assert len(blobs.drafts) == 5 + 1 and await blobs.get_or_draft("upload") == b"rows"
 
 
 def test_a_join_is_answered_while_files_keep_coming(db, tmp_path):

@@ -149,6 +149,13 @@ class LocalBlobStore(BlobReader):
             self._condemned = self._files()
             return set(self._condemned)
 
+    def spare(self, id: str) -> None:
+        """As if it were written again. Raises `NotFound` unless it is here."""
+        with self._verdict:
+            if self.lacks([id]):
+                raise NoBlob.of(id)
+            self._condemned.discard(id)
+
     def remove(self, ids: Iterable[str]) -> None:
         for id in ids:
             with self._verdict:

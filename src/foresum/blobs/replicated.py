@@ -14,18 +14,20 @@ import asyncio
 import logging
 import ssl
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import chain
 from typing import Any, TypeVar
 
 from cachetools import TTLCache
 from msgspec import Struct
 
+from foresum.blobs.drafts import Drafts
 from foresum.blobs.local import SMALL, LocalBlobStore, blob_id, owner_of
 from foresum.blobs.pages import PageWriter
 from foresum.blobs.versions import Versions
+from foresum.model.catalog.versions import is_root
 from foresum.model.errors import NoBlob, NotFound, QueryError, Unavailable
 from foresum.system import Background
 from foresum.wire import Channel, Handlers, bulk
@@ -37,9 +39,8 @@ RECENT_BLOBS = 256
 SLOWEST_BYTES_S = 1e6
 STRAGGLING_BYTES = 256 << 20
 """The most that is held in memory for copies that nobody waits for any more."""
-DRAFT_BYTES, DRAFT_SECONDS = 512 << 20, 600.0
-FEWEST_DRAFTS, MOST_DRAFTS = 2, 256
-"""So many are kept however large they are, and no more however small."""
+WRITTEN = 1024, 600.0
+"""So many large blobs are remembered as written, for so many seconds."""
 HEDGE_SECONDS = 0.25
 FETCH_SECONDS = 60.0
 BATCH_BLOBS, BATCH_BYTES = 64, 2 << 20
@@ -56,6 +57,12 @@ class StoreCopy(Struct, frozen=True):
     id: str
     data: memoryview
     is_page: bool = False
+
+
+class SpareCopy(Struct, frozen=True):
+    """As `StoreCopy`, if the receiver has the blob already. Otherwise the reply is `NotFound`."""
+
+    id: str
 
 
 class FetchCopies(Struct, frozen=True):
@@ -78,10 +85,6 @@ def _size(copies: Mapping[str, bytes | memoryview]) -> int:
     return sum(map(len, copies.values()))
 
 
-def _weight(draft: Mapping[str, bytes | memoryview]) -> int:
-    return min(max(_size(draft), DRAFT_BYTES // MOST_DRAFTS), DRAFT_BYTES // FEWEST_DRAFTS)
-
-
 class Peer:
     def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
         self.quick, self.bulk = Channel(address, tls), Channel(address, tls, width=4)
@@ -96,18 +99,17 @@ class Blobs:
         self._majority = (len(peers) + 1) // 2 + 1
         self.handlers: Handlers = {
             StoreCopy: lambda _, copy: self._accept(copy),
+            SpareCopy: lambda _, copy: self._on_thread(0, local.spare, copy.id),
             FetchCopies: bulk(lambda _, wanted: self._read(wanted.ids)),
             ListCopies: lambda _, __: self.ids(),
             CheckCopies: lambda _, asked: self._on_thread(0, local.sound, asked.ids),
         }
         self._recent: OrderedDict[str, bytes] = OrderedDict()
         self._threads = ThreadPoolExecutor(16, "blobs"), ThreadPoolExecutor(4, "large-blobs")
-        self.drafts: TTLCache[str, Mapping[str, bytes | memoryview]] = TTLCache(
-            DRAFT_BYTES, DRAFT_SECONDS, getsizeof=_weight
-        )
-        """Blobs that are not yet stored, in sets, each under the id that a commit is to name."""
-        self.held: dict[str, bytes | memoryview] = {}
-        """Drafts whose commits are under way, and which nothing may push out."""
+        self.drafts = Drafts()
+        self._written: TTLCache[str, None] = TTLCache(*WRITTEN)
+        self.in_use = Counter[str]()
+        """Those that a submit here has yet to record its job with. This disk keeps them."""
         self.versions = Versions(self.get_or_draft)
         self._straggling = 0
         self._background = Background(is_vital=False)
@@ -153,8 +155,37 @@ class Blobs:
             raise
 
     async def get_or_draft(self, id: str) -> bytes | memoryview:
-        drafted = next((blobs[id] for blobs in self.drafts.values() if id in blobs), None)
-        return self.held.get(id) or drafted or await self.get(id)
+        return self.drafts.get(id) or await self.get(id)
+
+    async def write_out(self, id: str) -> None:
+        """Store a draft, or store a blob again, so that the sweeps under way spare it.
+
+        A large one that has just been stored is not sent a second time.
+        """
+        if id in self._written:
+            asks = [self._spawn(self._on_thread(0, self.local.spare, id))]
+            asks += [self._spawn(p.quick.call(SpareCopy(id), type(None), 5)) for p in self._peers]
+            spared = 0
+            for ask in asyncio.as_completed(asks):
+                with suppress(NotFound, Unavailable):
+                    await ask
+                    if (spared := spared + 1) >= self._majority:
+                        return
+        await self.put(data := await self.get_or_draft(id), owner_of(id))
+        if len(data) > SMALL:
+            self._written[id] = None
+
+    @contextmanager
+    def using(self, ids: Iterable[str]) -> Iterator[None]:
+        self.in_use += (used := Counter(ids))
+        try:
+            yield
+        finally:
+            self.in_use -= used
+
+    async def with_parts(self, ids: Set[str]) -> set[str]:
+        roots = [await self.versions.root(id) for id in ids if is_root(id)]
+        return set(ids).union(*(root.parts for root in roots))
 
     async def ids(self) -> set[str]:
         """The blobs on this coordinator's disk."""

@@ -13,7 +13,8 @@ names:
 A table's version is a root, which names more blobs. They count as named while it is, and no table's
 blob is removed while any root is unread. A synopsis is derived, so its root holds up nothing once
 every coordinator is known to lack it. The fence restarts the submits in flight, so a table that
-grows each second has its old blobs removed in batches.
+grows each second has its old blobs removed in batches. Those that a submit here is using are left,
+so that it can store them again under the new fence.
 
 One coordinator, the leader, deletes the jobs that `jobs.excess` chooses. Two only waste commits.
 """
@@ -211,6 +212,8 @@ class Retention:
             for id, since in self._unnamed_since.items()
             if id not in garbage and (at_once or now - since > UNNAMED_SECONDS)
         }
+        if fenced and not at_once:
+            fenced -= await self._in_use()
         if fenced and not at_once and now - self._fenced_at < FENCE_SECONDS:
             self._released, fenced = self._released | fenced, set()
         if fenced:
@@ -218,6 +221,13 @@ class Retention:
             self._fenced_at = now
             await read_roots()
         await self._blobs.remove(self._garbage(garbage | fenced))
+
+    async def _in_use(self) -> set[str]:
+        ids = set[str]()
+        for id in self._blobs.in_use.keys() - self.named.keys():
+            with suppress(NotFound):
+                ids |= await self._blobs.with_parts({id})
+        return ids
 
     async def expire(self) -> None:
         """Delete the oldest ended jobs beyond the limits, and old records of deletions."""

@@ -8,6 +8,7 @@ hangs up.
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
+from foresum.blobs import owns_drafts
 from foresum.coordinator.access.guards import left_behind
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
@@ -51,6 +52,7 @@ class Attempt:
         record = self._mirror.records.get(key_of(self._call.table))
         return record and decode(record.value, Entry)
 
+    @owns_drafts
     async def run(self, step: Callable[[], Awaitable[None]]) -> Entry | None:
         """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
         try:

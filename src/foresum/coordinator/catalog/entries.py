@@ -4,14 +4,13 @@ Storing a value only drafts its blobs. They reach the disks along with an entry 
 """
 
 import asyncio
-from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Container, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
-from foresum.blobs import Blobs, blob_id, owner_of
+from foresum.blobs import Blobs, blob_id, owning_drafts
 from foresum.executors.errands import Errands
 from foresum.ledger import Change, Ledger
 from foresum.model.catalog.entry import (
@@ -56,7 +55,6 @@ class Entries:
         self.changed = asyncio.Event()
         """Set by each write that is made through here."""
         self.versions, self._drafts = blobs.versions, blobs.drafts
-        self._holders = Counter[str]()
         self.errands = errands or Errands()
 
     async def read(self, name: str) -> tuple[Entry | None, int]:
@@ -93,7 +91,7 @@ class Entries:
         done = await self.ledger.commit(expect, put, delete)
         self.changed.set()
         for blob in entry.blobs if done is not None else ():
-            self._drafts.pop(blob, None)
+            self._drafts.discard(blob)
         return done is not None
 
     async def remove(self, name: str, revision: int, beside: Change) -> bool:
@@ -159,8 +157,13 @@ class Entries:
 
     async def write_out(self, draft: str) -> None:
         """For one that no entry is to name. The commit that names it must expect the fence."""
-        await self._write_all(await self._with_parts({draft}))
-        self._drafts.pop(draft, None)
+        await self._write_all(await self.blobs.with_parts({draft}))
+        self._drafts.discard(draft)
+
+    async def write_again(self, blobs: Set[str], named: Container[str]) -> None:
+        """As `write_out`, for those that the ledger has stopped naming, and their parts."""
+        lapsed = await self.blobs.with_parts({blob for blob in blobs if blob not in named})
+        await self._write_all({blob for blob in lapsed if blob not in named})
 
     async def store_carried(
         self, synopsis: Synopsis, before: Table, after: Table, like: str | None
@@ -173,21 +176,18 @@ class Entries:
 
     async def put(self, data: bytes | memoryview) -> str:
         blob = await asyncio.to_thread(blob_id, data, OWNER)
-        self._drafts[blob] = {blob: data}
+        self._drafts.add(blob, {blob: data})
         return blob
 
     @contextmanager
     def drafted(self, blob: str, data: bytes | memoryview) -> Iterator[None]:
         """As `put`, for one commit. Uploads that were refused must not stay in memory."""
-        self.blobs.held[blob] = data
-        self._holders[blob] += 1
         try:
-            yield
+            with owning_drafts():
+                self._drafts.add(blob, {blob: data}, is_spare=False)
+                yield
         finally:
-            self._holders -= Counter([blob])
-            if blob not in self._holders:
-                del self.blobs.held[blob]
-                self._drafts.pop(blob, None)
+            self._drafts.discard(blob)
 
     async def _draft(self, value: V, table: Table, like: str | None, are_rows_kept: bool) -> str:
         old, stored = None, {}
@@ -214,12 +214,8 @@ class Entries:
             family = f"{type(value).__name__} {table.name}"
             return keep(encode(Root(family, keep(pack(head_of(value))), segments)), ROOT)
 
-        self._drafts[root := await asyncio.to_thread(cut_up)] = blobs
+        self._drafts.add(root := await asyncio.to_thread(cut_up), blobs)
         return root
-
-    async def _with_parts(self, blobs: Set[str]) -> set[str]:
-        roots = [await self.versions.root(blob) for blob in blobs if is_root(blob)]
-        return set(blobs).union(*(root.parts for root in roots))
 
     async def _recorded(self, name: str, put: Mapping[str, bytes]) -> set[str]:
         """The blobs that a commit adds to the name's `History` and `Retired`."""
@@ -243,17 +239,14 @@ class Entries:
             return {}
         swept = await self.ledger.get(FENCE)
         try:
-            new = await self._with_parts(blobs - named)
+            new = await self.blobs.with_parts(blobs - named)
             with suppress(NotFound):  # the old entry is damaged, or has been replaced
-                new -= await self._with_parts(named)
+                new -= await self.blobs.with_parts(named)
             await self._write_all(new)
         except NotFound as error:  # the change is worked out again
             raise Unavailable(f"a part of {name} went before its commit: {error}") from error
         return {FENCE: swept.revision if swept else 0}
 
     async def _write_all(self, new: set[str]) -> None:
-        async def write(blob: str) -> None:
-            await self.blobs.put(await self.blobs.get_or_draft(blob), owner_of(blob))
-
         while batch := [new.pop() for _ in range(min(len(new), WRITERS))]:
-            await asyncio.gather(*map(write, batch))
+            await asyncio.gather(*map(self.blobs.write_out, batch))

@@ -163,7 +163,30 @@ class Following:
         return replace(entry, refresh_problem=problem or None)
 
     async def for_job(self, entry: Entry, is_joined: bool, asked: float = inf) -> Entry:
-        """The entry to pin, for a job that is submitted now, or was by then. It may be newer."""
+        """The entry to pin, for a job that is submitted now, or was by then. It may be newer,
+        unless statements write it: a job reads all such tables at one revision.
+
+        The files of those never change, so none is stale for want of a look.
+        """
+        newest = await self._newest(entry, is_joined, asked)
+        if not (entry.folders and entry.source):
+            return newest
+        follower = self._followers.get(newest.lineage)
+        if follower and newest.refresh_problem and not newest.is_outdated:
+            known = self.describe(follower.entry, asked=-inf).refresh_problem
+            newest = replace(newest, refresh_problem=known)
+        if newest.source == entry.source:
+            return newest
+        if entry.is_outdated:
+            raise Fenced(f"{entry.name} has been written while it was upgraded")
+        return await self.as_it_was(entry, newest, is_joined)
+
+    async def as_it_was(self, earlier: Entry, newest: Entry, is_joined: bool) -> Entry:
+        """A written table's earlier version, with what is known of the files of its newest."""
+        earlier = replace(earlier, refresh_problem=newest.refresh_problem, checked=newest.checked)
+        return await self._lookups.of_earlier(earlier) if is_joined else earlier
+
+    async def _newest(self, entry: Entry, is_joined: bool, asked: float) -> Entry:
         asked = min(asked, time.monotonic())
         entry = await self._upgrades.for_job(entry)
         if not entry.source or (entry.is_outdated and entry.refresh_problem):

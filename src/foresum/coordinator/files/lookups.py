@@ -11,6 +11,7 @@ from contextlib import suppress
 from async_lru import alru_cache
 from msgspec.structs import replace
 
+from foresum.blobs import owning_drafts
 from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.files import reconcile
 from foresum.coordinator.pool.workers import Workers
@@ -60,6 +61,15 @@ class Lookups:
             entry = await self._name(entry, rows, purged)
         del data
         return await self.complete(entry)
+
+    async def of_earlier(self, entry: Entry) -> Entry:
+        """As `complete`, for a version that its table has left. Only a job will name the rows."""
+        if not self.may_lack_rows(entry):
+            return entry
+        with owning_drafts():
+            if rows := await self._read_version(entry.table):
+                await self._entries.write_out(rows)
+        return replace(entry, lookup=rows, is_deferred=False)
 
     async def _name(self, entry: Entry, rows: str, purged: Record | None) -> Entry:
         """The entry with those rows, or else the later one that they do not serve."""

@@ -17,6 +17,7 @@ import numpy as np
 from async_lru import alru_cache
 from msgspec.structs import replace
 
+from foresum.blobs import owns_drafts
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.renames import with_renames
@@ -479,6 +480,7 @@ class Refresher:
                 if await self._entries.write(replace(now, refresh_problem=problem), revision):
                     return
 
+    @owns_drafts
     async def commit(
         self, surveyed: Entry, found: Surveyed, attempt: Attempt | None
     ) -> Entry | None:

@@ -12,6 +12,7 @@ from functools import partial
 from async_lru import alru_cache
 from msgspec.structs import replace
 
+from foresum.blobs import owns_drafts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
 from foresum.coordinator.jobs.store import JobStore
@@ -86,6 +87,7 @@ class NewSamples:
         with suppress(Error):
             await self._ownership.move(owned, partial(self._repin, owned, pin, entry))
 
+    @owns_drafts
     async def _repin(self, owned: OwnedJob, pin: Pin, seen: Entry) -> bool:
         """The entry is read after the fence, so no sweep can have taken what it names."""
         await self._store.mirror.sync()

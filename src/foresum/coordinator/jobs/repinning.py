@@ -1,4 +1,8 @@
-"""Pins the tables of a recorded job again, by the same checks as a submit's."""
+"""Pins the tables of a recorded job again, by the same checks as a submit's.
+
+A table that statements write keeps the rows that the job pinned, as its other tables do. Only if
+it has no such others may it move on, to get away from a lost file.
+"""
 
 import asyncio
 from collections.abc import Container, Mapping
@@ -48,6 +52,8 @@ class Repinning:
         """On that table's newest version. None if the table has been dropped or replaced."""
         if (stored := await self._entry(job, pin)) is None:
             return None
+        if with_rows or self._has_other_written(job, stored):
+            return await self._on(job, pin, await self._unedited(job, pin, stored, with_rows))
         return await self._on(job, pin, await self._for_job(stored, with_rows))
 
     def stale_tables(self, job: Job) -> list[Entry]:
@@ -60,7 +66,7 @@ class Repinning:
         for stored in self.stale_tables(job):
             for pin in [pin for pin in job.pins if pin.lineage == stored.lineage]:
                 has_rows = pin.table == job.table and job.whole is not None
-                entry = await self._for_job(stored, has_rows, asked)
+                entry = await self._unedited(job, pin, stored, has_rows, asked)
                 if not pin.follows and entry.table != pin.table:
                     return None
                 job = await self._on(job, pin, entry)
@@ -68,6 +74,26 @@ class Repinning:
                 job = await self._with_lookup(job, name, asked)
                 job = replace(job, reads={n: c for n, c in job.reads.items() if n != name.lower()})
         return None if job.stale else job
+
+    def _has_other_written(self, job: Job, table: Entry) -> bool:
+        """One that has been dropped may have been. A view counts, as a transaction can write it."""
+        others = (n for n in job.guards if is_name(n) and n.lower() != table.name.lower())
+        return any(not e or e.is_written for e in map(self._catalog.access.entry, others))
+
+    async def _unedited(
+        self, job: Job, pin: Pin, stored: Entry, with_rows: bool, asked: float = inf
+    ) -> Entry:
+        """The newest entry of the pin's table, but with no INSERT or DELETE that came after it."""
+        entry = await self._for_job(stored, with_rows, asked)
+        if not entry.folders:
+            return entry
+        own = await self._table(pin.table)
+        if own.by_path.keys() == (await self._table(entry.table)).by_path.keys():
+            return entry
+        whole = job.whole if pin.table == job.table else None
+        earlier = replace(entry, table=pin.table, synopsis=pin.synopsis, lookup=whole or None)
+        earlier = replace(earlier, size=int(own.sizes.sum()))
+        return await self._catalog.following.as_it_was(earlier, entry, with_rows)
 
     async def _on(self, job: Job, pin: Pin, entry: Entry) -> Job:
         new = Pin(entry.table or "", entry.synopsis, entry.lineage, not entry.pinned)
@@ -183,7 +209,7 @@ class Repinning:
         return replace(job, edition=ANSWERS_EDITION, reads={}, route=None)
 
     async def _with_lookup(self, job: Job, name: str, asked: float = inf) -> Job:
-        """Files are read again. Of an upload, it keeps the rows that it pinned."""
+        """Files are read again. Of a written table, it keeps the rows that it pinned."""
         if is_given(name):
             return job
         stored = self._catalog.access.entry(name)
@@ -196,7 +222,9 @@ class Repinning:
             return replace(job, lookups=job.lookups | {name: await self._blobs.put(data, OWNER)})
         if stored is None or stored.guard.id != _guard(job, name).id:
             raise _outdated(f"{name} has since been dropped or replaced")
-        entry = await self._for_job(stored, is_joined=True, asked=asked)
+        entry = await self._for_job(stored, is_joined=not stored.folders, asked=asked)
+        if entry.folders:
+            return _told_of(job, entry)
         if (rows := entry.lookup) is None:
             raise _outdated(f"{name} has since become too large to be joined to in the same way")
         if (columns := job.visible.get(name.lower())) is not None:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.blobs import owns_drafts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.restoring import CLOSED
@@ -135,6 +136,7 @@ class Rounds(ABC):
         known = self._settled.get(entry.lineage), self._proved.get(entry.lineage)
         return facts if disks and facts not in known else None
 
+    @owns_drafts
     async def _amend(
         self, due: Entry, change: Callable[[Synopsis], Synopsis], is_lacking: bool = False
     ) -> None:

@@ -28,6 +28,7 @@ import numpy as np
 from async_lru import alru_cache
 from msgspec.structs import replace
 
+from foresum.blobs import owns_drafts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.build_tasks import LOCATING_SECONDS, NO_WORKER_SECONDS, speeds
@@ -478,6 +479,7 @@ class Upkeep:
             if new == entry or await self._entries.write(new, revision, fence):
                 return
 
+    @owns_drafts
     async def _commit(
         self,
         built: Entry,

@@ -15,7 +15,7 @@ KILLED = """
 import io, pathlib, signal, sys, tarfile
 from foresum.cluster import operate
 
-async def save(_, tar):
+async def save(_, tar, __):
     (member := tarfile.TarInfo("blob")).size = 1 << 20
     tar.addfile(member, io.BytesIO(bytes(member.size)))
     signal.raise_signal(signal.SIGKILL)
@@ -45,7 +45,7 @@ def test_a_killed_backup_leaves_nothing_on_nfs(tmp_path):
 
 @pytest.mark.parametrize("is_nfs", [False, True])
 def test_a_whole_one_takes_its_place_and_is_private(tmp_path, monkeypatch, is_nfs):
-    async def save(_, tar):
+    async def save(_, tar, __):
         tar.addfile(tarfile.TarInfo("ledger"))
 
     def opening(path, flags, *rest, real=os.open):

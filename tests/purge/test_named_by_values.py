@@ -141,7 +141,7 @@ from foresum.cli import main
 from foresum.cluster import operate
 from foresum.system import drafted
 
-def backup(_, file):
+def backup(_, file, __):
     with drafted(file) as draft:
         draft.write_text("zoe")
         signal.raise_signal(signal.SIGHUP)

@@ -144,15 +144,18 @@ def test_a_restored_table_that_lacks_some_files_gives_no_answer_and_a_later_one_
             run(db, f"CREATE TABLE no_{name} USING iceberg AS FROM range(3)")
             run(db, f"INSERT INTO no_{name} VALUES (3)")
             lost[name] = list(Path(db.table(f"no_{name}").info.source).parent.glob(files))
-        operate.backup(cluster.config, tmp_path / "backup.tar")
+        operate.backup(cluster.config, tmp_path / "backup.tar", files=None)
         run(db, "CREATE TABLE later USING iceberg AS FROM no_all")
         forgotten = Path(db.table("later").info.source).parents[1]
     for files in lost.values():
         for file in files:
             file.unlink()
     with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
-        operate.restore(cluster.config, tmp_path / "backup.tar")
-        for name in lost:
+        missing = operate.restore(cluster.config, tmp_path / "backup.tar").missing
+        del lost["manifest"]  # which is written anew
+        assert run(db, "FROM no_manifest ORDER BY 1") == [(0,), (1,), (2,), (3,)]
+        for name, files in lost.items():
+            assert any(str(file) in missing[f"no_{name}"][0] for file in files)
             for sql in "SELECT count(*) FROM {}", "INSERT INTO {} VALUES (4)", "FROM {}":
                 with pytest.raises(foresum.Error, match=r"is missing|No such file"):
                     run(db, sql.format(f"no_{name}"))

@@ -29,6 +29,7 @@ from foresum.coordinator.restoring import (
     RESTORED,
     Closure,
     closure_of,
+    require_attempt,
     why_closed,
 )
 from foresum.coordinator.retention import Retention, blobs_named
@@ -148,7 +149,7 @@ class Backups:
         }
 
         def rule(view: View) -> Change | None:
-            closure = _own(view, order.attempt)
+            closure = require_attempt(view, order.attempt)
             if closure.batches > order.number:  # the call has been repeated
                 return None
             put = {k: v for k, v in records.items() if not (k.startswith(MERGED) and k in view)}
@@ -193,7 +194,7 @@ class Backups:
         def rule(view: View) -> Change | None:
             if RESTORED in view and view[RESTORED].value == attempt.encode():
                 return None
-            _own(view, attempt)
+            require_attempt(view, attempt)
             put = {RESTORED: attempt.encode()}
             if any(purge_of(view, key).coordinators for key in view if key.startswith(PURGES)):
                 put[PURGE_CLEARED] = b""  # each coordinator does its part again
@@ -206,14 +207,6 @@ class Backups:
 
 def _has_tables_or_jobs(view: View) -> bool:
     return any(key.startswith((TABLES, rules.JOB)) for key in view)
-
-
-def _own(view: View, attempt: str) -> Closure:
-    if (closure := closure_of(view)) is None:
-        raise Refused("no restore is under way")
-    if closure.attempt != attempt:
-        raise Refused("another restore has taken this one's place")
-    return closure
 
 
 def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:

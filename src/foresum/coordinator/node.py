@@ -67,6 +67,7 @@ from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.worker_names import Names
 from foresum.coordinator.writes.litter import Litter
+from foresum.coordinator.writes.restored import RestoredFiles
 from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger, keys_under
 from foresum.model.catalog.entry import Entry
@@ -325,6 +326,7 @@ class Coordinator:
             **self._service(),
             **(self._etcd.handlers if self._etcd else {}),
             **self._backups.handlers,
+            **RestoredFiles(self.store, self.catalog, self._unloads).handlers,
             Hello: self._greet,
             HandOver: lambda _, call: self._hand_over(call.name),
             HandOverFiles: lambda _, call: self._repair.hand_over(call),

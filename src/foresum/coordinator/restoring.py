@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
-from foresum.model.errors import Unavailable
+from foresum.model.errors import Refused, Unavailable
 
 CLOSED, LEDGER_ID = "cluster/closed", "cluster/ledger"
 RESTORED = "cluster/restored"
@@ -51,6 +51,14 @@ def why_closed(view: View) -> str:
 def require_open(view: View) -> None:
     if why := why_closed(view):
         raise Unavailable(why)
+
+
+def require_attempt(view: View, attempt: str) -> Closure:
+    if (closure := closure_of(view)) is None:
+        raise Refused("no restore is under way")
+    if closure.attempt != attempt:
+        raise Refused("another restore has taken this one's place")
+    return closure
 
 
 def era(view: View) -> int:

@@ -194,8 +194,10 @@ class AddSnapshot(Struct, frozen=True):
     base: str
     """The metadata file of the version that it follows, if it does."""
     added: list[StagedFile]
-    """At least one, if only with no rows."""
+    """At least one, if only with no rows, unless it `is_whole`."""
     removed: list[str]
+    is_whole: bool = False
+    """Whether it is a new table, which takes only its columns from the `base`."""
 
 
 class CloseStaging(Struct, frozen=True):

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from uuid import uuid4
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -37,9 +38,7 @@ from foresum.unload.stores import Store
 
 def add_snapshot(order: AddSnapshot, store: Store) -> table_files.Snapshot:
     folder = order.destination.path
-    schema = _schema_of(f"{folder}/{order.added[0].name}")
-    columns = json.decode(schema.metadata[table_files.COLUMNS.encode()], type=list[Column])
-    base = read_metadata(order.base) if order.base else _blank(schema, folder.rpartition("/")[0])
+    base, columns = _base_of(order)
     id, number = secrets.randbits(63), base.next_sequence_number()
     kept, entries = _without(_manifests(base), set(order.removed))
     entries += (_entry(id, folder, file) for file in order.added if file.rows)
@@ -75,6 +74,17 @@ def files_of(path: str) -> Iterator[str]:
     for manifest in _manifests(metadata):
         yield manifest.manifest_path
         yield from (entry.data_file.file_path for entry in _entries(manifest))
+
+
+def _base_of(order: AddSnapshot) -> tuple[TableMetadata, list[Column]]:
+    folder = order.destination.path
+    location = folder.rpartition("/")[0]
+    if order.is_whole:
+        anew = {"location": location, "table_uuid": uuid4(), "current_snapshot_id": None}
+        return read_metadata(order.base).model_copy(update=anew), []
+    schema = _schema_of(f"{folder}/{order.added[0].name}")
+    columns = json.decode(schema.metadata[table_files.COLUMNS.encode()], type=list[Column])
+    return read_metadata(order.base) if order.base else _blank(schema, location), columns
 
 
 def _schema_of(path: str) -> pa.Schema:

@@ -77,10 +77,10 @@ class Folder:
             for folder in reversed(missing):
                 with suppress(FileExistsError):
                     folder.mkdir()
-                    _share(folder, folder.parent.stat())
+                    share(folder, folder.parent.stat())
             self._staging.mkdir(exist_ok=True)
             if self._is_table:
-                _share(self._staging, self._staging.parent.stat())
+                share(self._staging, self._staging.parent.stat())
             return (self._staging / f"{MADE}{len(missing)}").touch()
         except OSError as error:
             if error.errno == errno.ENOENT and not self._staging.parents[len(missing)].exists():
@@ -93,7 +93,7 @@ class Folder:
     def stage(self, file: Path, name: str) -> None:
         shutil.move(file, self._staging / name, shutil.copyfile)
         if self._is_table:
-            _share(self._staging / name, self._staging.stat())
+            share(self._staging / name, self._staging.stat())
         _sync(self._staging / name)
 
     def prepare(self, plan: str, paths: dict[str, str], receipt: bytes) -> None:
@@ -152,9 +152,9 @@ class Folder:
         for name, path in (paths | {draft.name: SUCCESS}).items():
             with suppress(FileNotFoundError):
                 (self._staging / name).rename(tree / path)
-            _share(tree / path, model)
+            share(tree / path, model)
         for folder in folders:
-            _share(folder, model)
+            share(folder, model)
             _sync(folder)
 
     def _require_empty(self) -> None:
@@ -167,7 +167,7 @@ class Folder:
         return max((int(f.name.removeprefix(MADE)) for f in staging.glob(f"{MADE}*")), default=0)
 
 
-def _share(path: Path, folder: os.stat_result) -> None:
+def share(path: Path, folder: os.stat_result) -> None:
     """Open it to those who may use that folder, as a node's own files are for its account alone."""
     mode, is_folder = stat.S_IMODE(folder.st_mode) | 0o700, stat.S_ISDIR(path.stat().st_mode)
     if mode & stat.S_ISVTX:  # where others may add files, but not change one another's

@@ -60,7 +60,15 @@ from foresum.system import Background
 from foresum.tables.sources.listing import CATALOG
 from foresum.wire import WHILE_ALIVE, Link
 
-__all__ = ["STAGINGS", "Staging", "Unloads", "is_foreign", "is_held", "outline_of_report"]
+__all__ = [
+    "STAGINGS",
+    "Staging",
+    "Unloads",
+    "folder_ids",
+    "is_foreign",
+    "is_held",
+    "outline_of_report",
+]
 
 SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
@@ -94,6 +102,11 @@ def _is_of(staging: Staging, job: Job) -> bool:
     return bool(job.unloads and job.unloads.token == staging.destination.token)
 
 
+def folder_ids(workers: Workers) -> tuple[str, ...]:
+    """As `Staging.workers`."""
+    return tuple(sorted(_folder_ids(workers))[:MOST_WORKERS])
+
+
 def _folder_ids(workers: Workers) -> set[str]:
     return {tenancy_of(workers, name) for name in workers.live} - {""}
 
@@ -124,8 +137,8 @@ class Unloads:
         destination = replace(destination, token=(token := secrets.token_hex(12)))
         if destination.is_table:  # whose path is as yet its table's folder
             destination = replace(destination, path=f"{destination.path}/{token}")
-        key, ids = STAGINGS + destination.token, sorted(_folder_ids(self.workers))[:MOST_WORKERS]
-        staging = Staging(job, caller, destination, time.time(), workers=tuple(ids))
+        key = STAGINGS + destination.token
+        staging = Staging(job, caller, destination, time.time(), workers=folder_ids(self.workers))
         put = Change({key: 0}, {key: encode(staging)})
         await self._store.settle(lambda records: None if key in records else put)
         try:
@@ -139,6 +152,11 @@ class Unloads:
                 await self._forget(key)
             raise
         return replace(destination, volume=volume)
+
+    async def open_first(self, destination: Destination) -> str:
+        """For a restored table, as the backup's folders may have gone with their volume."""
+        allowance = Allowance(self.places, [])
+        return await self._make(OpenStaging(destination, allowance, mounts=self._mounts()))
 
     def _root(self, destination: Destination) -> str:
         """That of a table's staging, if the ledger says that other files are under it."""

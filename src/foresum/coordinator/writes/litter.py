@@ -54,6 +54,13 @@ def folder_for(view: View, place: str, table: Entry | None) -> str:
     return root + secrets.token_hex(8)
 
 
+def folder_of(view: View, entry: Entry, path: str, volume: str, workers: tuple[str, ...]) -> Folder:
+    """The record of a new folder, for copies of the table's files."""
+    records = filter(None, (view.get(folder_key(each)) for each in entry.folders))
+    names = (decode(record.value, Folder).tables for record in records)
+    return Folder(path, volume, frozenset([entry.name.lower()]).union(*names), workers)
+
+
 def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) -> Change:
     """For the commit of these jobs' files: their stagings end, and their folders are on record."""
     expect, folders = dict[str, int](), dict[str, Folder]()

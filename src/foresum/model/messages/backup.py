@@ -13,15 +13,23 @@ class Dumped(Struct, frozen=True):
     records: dict[str, bytes]
     blobs: list[str]
     """The ids of all that they name."""
-    format: int = 7
+    format: int = 8
     """In format 1, no snapshot's record holds its manifest. In 2, no table is private. In 3, there
     is no checksum, and a job that makes a table has no intent. In 4, no table has a lake's
     deletes, copies that the pool made, or erased files' fingerprints. In 5, no replica is
-    retired or set aside, and no original is struck off. In 6, no entry has an edition."""
+    retired or set aside, and no original is struck off. In 6, no entry has an edition. In 7,
+    the files of written tables are only named."""
     derived: list[str] = []
     """Those of the blobs that only synopses consist of. A backup can do without them."""
     lost: list[str] = []
     """In a backup: those that no coordinator had, and that `blobs` therefore leaves out."""
+    files: dict[str, str] = {}
+    files_place: str = ""
+    """In a backup: by path, the digests of the written tables' files that it has copies of, and
+    where those lie. A relative path is one from the backup's folder."""
+    missing: dict[str, list[str]] = {}
+    """From a restore: by table, why some of its files could not be copied. Such a table is left
+    to read them where they were."""
 
 
 class BeginRestore(Struct, frozen=True):

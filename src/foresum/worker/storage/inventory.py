@@ -29,6 +29,7 @@ from foresum.tables.stores.holding import HOLDINGS
 from foresum.unload.finding import find_outputs, find_stagings, read_tokens
 from foresum.unload.volumes import check_volumes
 from foresum.wire import Handlers
+from foresum.worker.storage import backup_files
 from foresum.worker.storage.pieces import WorkerPieces
 
 UNWRITABLE = errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
@@ -44,6 +45,7 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
 
     folder = pieces.store.folder
     return {
+        **backup_files.handlers(),
         TakeInventory: take,
         CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),

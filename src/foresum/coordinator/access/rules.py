@@ -6,9 +6,10 @@ who may read all the columns that it reads, as the grants stand now. So a revoke
 jobs that came before it, and reuse needs no rule of its own: whoever may submit a job may read the
 one that it copies.
 
-A job outlives its tables, so it carries their guards. If a private table is dropped, or replaced
-by someone else's, its grants go with it, and only its owner and operators read its jobs. If it was
-once shared, its guard stays in the ledger for good, to keep closed the jobs from that time.
+A job outlives its tables, so it carries their guards. Their ids lead to the tables' grants,
+whatever their names are by then. If a private table is dropped, or replaced by someone else's, its
+grants go with it, and only its owner and operators read its jobs. If it was once shared, its guard
+stays in the ledger for good, to keep closed the jobs from that time.
 
 What is not known is not allowed. An earlier release left no trace of a table that it dropped, which
 may have been private by then. So each job on such a table is left to its own user and operators.
@@ -27,6 +28,7 @@ from typing import Literal
 from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
+from foresum.coordinator.access.identity import guard_under, id_made_by, id_of, live_name
 from foresum.coordinator.access.job_tables import tables_of
 from foresum.engine import quote
 from foresum.ledger import View, keys_under
@@ -41,7 +43,14 @@ from foresum.model.catalog.access import (
     Seen,
     Source,
 )
-from foresum.model.catalog.entry import TABLES, Entry, closed_key, grants_key, key_of
+from foresum.model.catalog.entry import (
+    TABLES,
+    Entry,
+    closed_key,
+    closed_key_by_name,
+    grants_key,
+    key_of,
+)
 from foresum.model.catalog.entry import View as StoredView
 from foresum.model.codec import decode
 from foresum.model.errors import Denied, NotFound, QueryError
@@ -172,13 +181,23 @@ class Access:
 
         A grant passes on only the private columns that the table was made from when it was given.
         """
-        name, had = old.name.lower(), set(old.made_from)
-        private = self.private_sources(job)
-        others = [seen for seen in private if seen.table.lower() != name]
-        new = [seen for seen in others if not had.issuperset(made_from(name, job, [seen]))]
+        name, private = old.name.lower(), self.private_sources(job)
+        others = [seen for seen in private if not _is_of(old, seen)]
+        new = _not_yet_in(old, job, others)
         grants = self._granted(old.name, old.guard).values()
         kept = [g for g in grants if all(self._may_see(_holder(g), seen) for seen in new)]
-        return made_from(name, job, others, had if len(others) < len(private) else ()), kept
+        had = old.made_from if len(others) < len(private) else ()
+        return made_from(name, job, others, had), kept
+
+    def would_show(self, old: Entry, job: Job, caller: Caller) -> bool:
+        """Whether an edit would give any reader of the table what they may not read."""
+        others = [seen for seen in self.private_sources(job) if not _is_of(old, seen)]
+        if others and not old.guard.private:
+            return True
+        readers = list(self._granted(old.name, old.guard).values())
+        readers += [Grant(old.guard.owner)] * (old.guard.owner != caller.user)
+        new = _not_yet_in(old, job, others)
+        return not all(self._may_see(_holder(each), seen) for each in readers for seen in new)
 
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since.
@@ -226,19 +245,21 @@ class Access:
         return record and _entry_in(record.value)
 
     def _granted(self, name: str, guard: Guard) -> Mapping[tuple[str, str], Grant]:
-        record, live = self._view.get(grants_key(name)), self._live_guard(name)
-        return (
-            _by_grantee(record.value, guard.id) if record and live and live.id == guard.id else {}
-        )
+        now = live_name(self._view, id_of(name, guard), name)
+        record = self._view.get(grants_key(now)) if now else None
+        live = guard_under(self._view, now) if now else None
+        return _by_grantee(record.value, live.id) if record and live else {}
 
-    def _live_guard(self, name: str) -> Guard | None:
-        record = self._view.get(key_of(name))
-        return record and _guard_in(record.value)
+    def _live_guard(self, name: str, pinned: Guard) -> Guard | None:
+        """That of the same table, whatever its name is now."""
+        now = live_name(self._view, id_of(name, pinned), name)
+        return guard_under(self._view, now) if now else None
 
     def _may_see(self, caller: Caller, seen: Seen) -> bool:
         if (allowed := self._allowed_pinned(caller, seen.table, seen.guard)) is None:
             return True
-        if (live := self._live_guard(seen.table)) and live.renames != seen.guard.renames:
+        live = self._live_guard(seen.table, seen.guard)
+        if live and live.renames != seen.guard.renames:
             return False
         return bool(allowed) and seen.columns is not None and allowed.issuperset(seen.columns)
 
@@ -261,11 +282,12 @@ class Access:
         """Making a table private closes its earlier jobs. Making it shared does not open them."""
         if pinned.private:  # an earlier release gave the audit log to whoever was an operator
             return Guard(name, private=True) if name == AUDIT else pinned
-        if closed := self._view.get(closed_key(name, pinned)):
-            return decode(closed.value, Guard)
-        live = self._live_guard(name)
-        if live and (live.id, live.era) == (pinned.id, pinned.era):
-            return live
+        keys = closed_key(id_of(name, pinned), pinned.era), closed_key_by_name(name, pinned)
+        later = [decode(self._view[key].value, Guard) for key in keys if key in self._view]
+        if (live := self._live_guard(name, pinned)) and live.era == pinned.era:
+            later.append(live)
+        if later:
+            return max(later, key=lambda guard: guard.private)
         return pinned if pinned.is_traced else _untraced(pinned.owner)
 
 
@@ -326,15 +348,30 @@ def made_from(
     """With all that went into any of them that a query made, as the job read it."""
     found = set(besides)
     for seen in sources:
-        found.update(_sources(seen), job.made_from.get(seen.table.lower(), ()))
+        found.update(_sources(seen, job), seen.made_from)
     return tuple(sorted(each for each in found if each.table != name.lower()))
 
 
-def _sources(seen: Seen) -> set[Source]:
-    """A count of its rows is the empty name. A `*` is for unknown ones, and stands for no other."""
-    columns = ["*"] if seen.columns is None else ["", *seen.columns]
+def _sources(seen: Seen, job: Job) -> set[Source]:
+    """A count of its rows is the empty name, and a mere mention is `*`. Unknown columns are marked
+    with their job, so that they stand for no others."""
+    unknown = f"*{id_made_by(job)}" if seen.is_unlisted else "*"
+    columns = [unknown] if seen.columns is None else ["", *seen.columns]
     table, guard = seen.table.lower(), seen.guard
     return {Source(table, guard.owner, name, guard.renames if name else 0) for name in columns}
+
+
+def _is_of(table: Entry, seen: Seen) -> bool:
+    """Another table may have had its name earlier in the transaction."""
+    return id_of(seen.table, seen.guard) == id_of(table.name, table.guard)
+
+
+def _not_yet_in(table: Entry, job: Job, sources: list[Seen]) -> list[Seen]:
+    """Those that would bring it private columns which it has not been made from."""
+    had = set(table.made_from)
+    had_name = (seen for seen in sources if seen.table.lower() == table.name.lower())
+    new = (s for s in sources if not had.issuperset(made_from(table.name, job, [s])))
+    return [*had_name, *new]
 
 
 def _holder(grant: Grant) -> Caller:
@@ -344,18 +381,26 @@ def _holder(grant: Grant) -> Caller:
 
 def seen_in(job: Job) -> Iterator[Seen]:
     for name, guard in tables_of(job):
-        yield Seen(name, guard, _columns_read(job, name.lower()))
-        yield from guard.shows
+        columns = _columns_read(job, name.lower())
+        is_unlisted = columns is None and _may_be_pinned(job, name)
+        yield Seen(name, guard, columns, job.made_from.get(name.lower(), ()), is_unlisted)
+        for seen in guard.shows:
+            if seen.is_beneath:
+                yield Seen(seen.table, seen.guard, columns, seen.made_from, is_unlisted)
+            else:
+                yield seen
+
+
+def _may_be_pinned(job: Job, name: str) -> bool:
+    """A job names its main table only in its `reads`."""
+    named = {each.lower() for each in (*job.lookups, *job.others)}
+    is_main_unlisted = bool(job.table) and job.reads.keys() <= named
+    return is_main_unlisted or name.lower() in named or name.lower() in job.reads
 
 
 @lru_cache(maxsize=16)
 def _entry_in(stored: bytes) -> Entry:
     return decode(stored, Entry)
-
-
-@lru_cache(maxsize=1024)
-def _guard_in(stored: bytes) -> Guard:
-    return decode(stored, Entry).guard
 
 
 @lru_cache(maxsize=1024)

@@ -18,6 +18,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from foresum.blobs import owner_of
+from foresum.coordinator.access.identity import marks_in
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.engine import quote
 from foresum.model.catalog.access import Caller
@@ -80,7 +81,7 @@ def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     beside = {}
     if output := job.output:  # the token in its `_SUCCESS` then tells which COPY wrote a folder
         record = replace(record, id=id_of_copy(output.token), detail=output.path[:MOST_TEXT])
-        own = of_output(record.id, [*record.tables, *job.origins], output.path, output.volume)
+        own = of_output(record.id, sorted(marks_in(job)), output.path, output.volume)
         beside = {f"{OPEN}{record.id}-{OUTPUT}": encode(replace(own, time=record.time))}
     values = _value_names(job)
     names = *job.guards, *(set(chain(*job.reads.values())) - values)
@@ -89,7 +90,7 @@ def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
 
 
 def of_output(id: str, sources: Iterable[str], path: str, volume: str) -> AuditRecord:
-    """`sources` has the names of the tables that a COPY read, and the keys of their origins."""
+    """`sources` has the names of the tables that a COPY read, and their ids and origins."""
     return AuditRecord(id, 0.0, "", OUTPUT, tables=tuple(sources), detail=path, token=volume)
 
 

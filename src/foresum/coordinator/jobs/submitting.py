@@ -40,7 +40,7 @@ from foresum.coordinator.jobs.overtaking import if_overtaken
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import excused, large_of, pin
 from foresum.coordinator.jobs.premises import Premises, Stillness
-from foresum.coordinator.jobs.purged_jobs import origins_of
+from foresum.coordinator.jobs.purged_jobs import origins_by_id, origins_of
 from foresum.coordinator.jobs.reading import statement_of
 from foresum.coordinator.jobs.resolving import Resolved, Resolver, require_lasting
 from foresum.coordinator.jobs.reuse import Reuse
@@ -113,6 +113,8 @@ class Submission(NamedTuple):
     """If its caller waits for the answer, so that its record may too."""
     deleted: tuple[str, str] | None = None
     """Of a DELETE: its table with any alias, and its condition."""
+    found: Entry | None = None
+    """The table that has the name which a statement is about."""
 
 
 class Submits:
@@ -376,6 +378,7 @@ class Submits:
         (change, caller, *_), request, changes = statement, submission.request, self._changes
         done, reads = submission._replace(request=report(change, request)), list[str]()
         (is_needed, table), unread = await changes.find_in_turn(statement), list[str]()
+        submission, done = submission._replace(found=table), done._replace(found=table)
         if request.sql:
             with suppress(*[] if is_needed else [QueryError]):
                 reads = await self._ownership.planners.table_names(caller.user, request.sql)
@@ -631,7 +634,11 @@ class Submits:
                 self._catalog.access.require_table(caller, entry, "read")
             guards = self._catalog.access.guards_of(caller, unread) | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
-        job = replace(job, origins=origins_of(self._store.mirror.records, entries, bool(makes)))
+        origins = origins_of(self._view, entries, bool(makes))
+        if change:  # its guards for these do not say which tables they are
+            others = map(self._catalog.access.entry, () if makes else unread)
+            origins = origins_by_id(self._view, filter(None, (submission.found, *others))) | origins
+        job = replace(job, origins=origins)
         if makes:
             made = {name.lower(): e.made_from for name, e in entries.items() if e.made_from}
             job = replace(job, made_from=made)

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.access.guards import former_names
+from foresum.coordinator.access.identity import Identity, marks_in
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.catalog.attempts import Attempt
@@ -40,7 +40,6 @@ from foresum.model.catalog.purge import (
     Purge,
     Removed,
     history_key,
-    origin_key,
     purge_key,
 )
 from foresum.model.codec import ChunkSet, encode
@@ -167,18 +166,17 @@ class Beginning:
 
     async def jobs_on(self, *tables: str) -> list[Job]:
         """With those that may be, as the version that would name their table is lost for good."""
-        tables += tuple(n for t in tables for n in former_names(self.store.mirror.records, t))
-        jobs, wanted = [job for job, _ in self.store.jobs.values()], set(map(str.lower, tables))
+        jobs, view = [job for job, _ in self.store.jobs.values()], self.store.mirror.records
         for job in jobs:
             with suppress(NotFound):
                 await job_tables.learn(self.entries.blobs, [job], must=True)
-        wanted.update([job_tables.UNKNOWN[0]], map(origin_key, tables))
-        access = Access(self.store.mirror.records)
+        wanted = [Identity(view, name) for name in (*tables, job_tables.UNKNOWN[0])]
+        access = Access(view)
 
         def is_on(job: Job) -> bool:
             beneath = (entry.name for entry in access.beneath(job_tables.mentioned_in(job)))
-            names = chain(_names_in(job), beneath, job.origins)
-            return not wanted.isdisjoint(map(str.lower, names))
+            marks = marks_in(job).union(map(str.lower, chain(_names_in(job), beneath)))
+            return any(identity.is_among(marks) for identity in wanted)
 
         return list(filter(is_on, jobs))
 
@@ -236,7 +234,7 @@ class Beginning:
             rows = memoryview(await self.entries.blobs.get(old.lookup))
             data = await self.entries.errands.run(user, rewritten, rows)
             old = replace(old, lookup=await self.entries.put(data))
-        return old, purge, {history_key(name): encode(history)}
+        return old and made.as_purged(view, old, purge), purge, {history_key(name): encode(history)}
 
     async def _of_unknown_origin(self) -> set[str]:
         """The unmarked tables, but for those that the audit log shows to be uploads."""

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access.guards import former_names
+from foresum.coordinator.access.identity import Identity, id_key
 from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
 from foresum.ledger import Change, View
 from foresum.model.catalog.entry import TABLES, Entry
@@ -39,17 +39,23 @@ def at_first(
     """The `unknown` tables were made from who knows what."""
     made = {job.makes.name.lower() for job in jobs if job.makes}
     found = set(remaining(view, last, is_followed=True) if last else ())
-    former = set(map(origin_key, former_names(view, purge.table)))
+    identity = Identity(view, purge.table)
     for entry in _kept_rows(view):
         sources = {source.table for source in entry.made_from}
         is_told = entry.name.lower() in made or purge.table.lower() in sources
         suspects = {entry.name.lower()} if entry.origins is None and is_told else unknown
-        is_of_former = entry.name.lower() != purge.table.lower() and former & {
-            *(entry.origins or ())
-        }
-        if is_of_former or _has_old_rows(entry, purge, suspects):
+        is_of_former = entry.name.lower() != identity.name and identity.is_among(
+            (entry.origins or {}).keys()
+        )
+        if is_of_former or _has_old_rows(entry, purge, identity, suspects):
             found.add(entry.name)
     return tuple(sorted(found))
+
+
+def as_purged(view: View, entry: Entry, purge: Purge) -> Entry:
+    """The purged table's own rows are new ones from now on, even those that it read from itself."""
+    own = Identity(view, purge.table).marks.intersection(entry.origins or ())
+    return replace(entry, origins=entry.origins and entry.origins | dict.fromkeys(own, purge.rank))
 
 
 def note(view: View, rank: float, unknown: Set[str] = frozenset()) -> Change | None:
@@ -57,8 +63,8 @@ def note(view: View, rank: float, unknown: Set[str] = frozenset()) -> Change | N
     entries = _kept_rows(view)
     for key in (key for key in view if key.startswith(PURGES)):
         purge = purge_of(view, key)
-        suspects = unknown & set(map(str.lower, purge.made))
-        names = {e.name for e in entries if _has_old_rows(e, purge, suspects)}
+        suspects, identity = unknown & set(map(str.lower, purge.made)), Identity(view, purge.table)
+        names = {e.name for e in entries if _has_old_rows(e, purge, identity, suspects)}
         if news := {name for name in names if _since(purge, name) < rank}:
             noted = purge.noted | dict.fromkeys(map(purge_key, news), rank)
             new = replace(purge, made=tuple(sorted({*purge.made, *news})), noted=noted)
@@ -68,7 +74,8 @@ def note(view: View, rank: float, unknown: Set[str] = frozenset()) -> Change | N
 
 def remaining(view: View, purge: Purge, is_followed: bool = False) -> tuple[str, ...]:
     """A purge that follows cleans every disk itself, so theirs need only have been cleared."""
-    found = {entry.name for entry in _kept_rows(view) if _has_old_rows(entry, purge)}
+    identity = Identity(view, purge.table)
+    found = {entry.name for entry in _kept_rows(view) if _has_old_rows(entry, purge, identity)}
     for name in purge.made:
         own = purge_of(view, key) if (key := purge_key(name)) in view else None
         is_left = own and (own.coordinators or own.workers) and not (is_followed and own.is_cleared)
@@ -86,10 +93,13 @@ def _kept_rows(view: View) -> list[Entry]:
     return [entry for entry in entries if entry.is_written and not entry.view]
 
 
-def _has_old_rows(entry: Entry, purge: Purge, suspects: Set[str] = frozenset()) -> bool:
+def _has_old_rows(
+    entry: Entry, purge: Purge, identity: Identity, suspects: Set[str] = frozenset()
+) -> bool:
     name, origins, rank = entry.name.lower(), entry.origins or {}, purge.rank
     return name != purge.table.lower() and (
         origins.get(origin_key(purge.table), rank) != rank
+        or any(origins.get(id_key(id), rank) < rank for id in identity.ids)
         or any(origins.get(origin_key(quoting), rank) < rank for quoting in QUOTING)
         or name in suspects
         or not origins.keys().isdisjoint(map(origin_key, suspects))

@@ -15,7 +15,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access.guards import former_names
+from foresum.coordinator.access.identity import Identity
 from foresum.coordinator.audit.archive import Archive, Copied
 from foresum.coordinator.audit.records import id_of_copy
 from foresum.coordinator.files.listings import WITNESSES
@@ -31,7 +31,6 @@ from foresum.model.catalog.purge import (
     FindOutputs,
     Purge,
     ReadTokens,
-    origin_key,
     purge_key,
 )
 from foresum.model.codec import decode
@@ -59,8 +58,8 @@ class Outputs:
         """
         copies, written = await self.archive.copies(), [j.output for j in jobs if j.output]
         paths = {output.path for output in written}.union(last.outputs if last else ())
-        names = purge.table.lower(), *former_names(self.store.mirror.records, purge.table), *QUOTING
-        sources = {*names, *map(origin_key, names)}
+        view = self.store.mirror.records
+        sources = {mark for name in (purge.table, *QUOTING) for mark in Identity(view, name).marks}
         ids = {c.id for c in copies if c.table in sources}
         ids |= {id_of_copy(output.token) for output in written}
         if last:

@@ -23,7 +23,7 @@ from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator.access import job_tables
-from foresum.coordinator.access.guards import former_names, guard_after
+from foresum.coordinator.access.guards import guard_after
 from foresum.coordinator.access.rules import Access, may_change
 from foresum.coordinator.catalog import quotas, receipts
 from foresum.coordinator.catalog.attempts import Attempt
@@ -50,7 +50,7 @@ from foresum.coordinator.tables.health import build_state, count_short_shards
 from foresum.coordinator.upgrade.tables import Upgrades
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
-from foresum.model.catalog.entry import Entry, closed_key, grants_key
+from foresum.model.catalog.entry import Entry, grants_key
 from foresum.model.catalog.purge import PURGES, Purge
 from foresum.model.catalog.schemas import SCHEMAS, Schema, key_above
 from foresum.model.codec import decode, encode
@@ -242,9 +242,6 @@ class Catalog:
                 claims = {CLAIMS + old.lineage: b""} if old.samples else {}  # fences its build
                 synopsis = old.synopsis if new.samples else None
                 new = changed(new, synopsis=synopsis, sampled=False, built=0, reviewed=None)
-            if guard.private and not old.guard.private:  # which closes its jobs under any name
-                former = former_names(self._mirror.records, name)
-                claims |= {closed_key(each, old.guard): encode(guard) for each in former}
             return await attempt.commit(new, revision, beside=claims)
 
         return await attempt.run(step)

@@ -8,17 +8,19 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from foresum.coordinator.access import identity
 from foresum.coordinator.access.guards import guard_after, left_behind
 from foresum.coordinator.access.rules import Access, made_from, may_change, seen_in
 from foresum.coordinator.catalog import quotas, receipts
 from foresum.coordinator.catalog.receipts import Call
-from foresum.coordinator.jobs.purged_jobs import origins_of
+from foresum.coordinator.jobs.purged_jobs import earliest, origins_of
 from foresum.coordinator.jobs.rules import JOB
+from foresum.coordinator.writes import sources as bounded
 from foresum.ledger import Change as Commit
 from foresum.ledger import Record, keys_under, revision_of
 from foresum.ledger import View as Records
-from foresum.model.catalog.access import UNCOMMITTED, Caller, Grants, Guard, Seen
-from foresum.model.catalog.entry import TABLES, Entry, View, former_key, grants_key, key_of
+from foresum.model.catalog.access import UNCOMMITTED, Caller, Grants, Guard, Seen, Source
+from foresum.model.catalog.entry import RENAMED, TABLES, Entry, View, former_key, grants_key, key_of
 from foresum.model.catalog.schemas import SCHEMAS, Schema, is_reserved, key_above, schema_key
 from foresum.model.codec import decode, encode
 from foresum.model.config import Limits
@@ -145,7 +147,8 @@ class Draft:
         """`blank` has its rows. What came from a private table stays so."""
         caller, name, old = self.caller, blank.name, self.entry(blank.name)
         private = self._private_sources(job)
-        guard = guard_after(old, blank, caller.user, bool(private) or not caller.is_everyone)
+        is_private = bool(private) or not caller.is_everyone
+        guard = guard_after(old, blank, caller.user, is_private, identity.id_made_by(job))
         sources = made_from(name, job, private)
         if old and old.guard.id == guard.id:
             sources, grants = self.access.grants_to_keep(old, job)
@@ -153,17 +156,12 @@ class Draft:
         birth = f"{job.id} {job.submitted}"
         new = replace(blank, version=old.version + 1 if old else 1, guard=guard, birth=birth)
         self._shows[name.lower()] = _seen(job)
-        self._put(name, replace(new, made_from=sources, origins=job.origins), "whole")
+        self._put(name, self._with_sources(new, sources, job.origins, job), "whole")
 
     def require_editable(self, old: Entry, job: Job) -> None:
         """Whoever may read the table must have been able to read all that goes into it."""
-        private = [s for s in self._private_sources(job) if s.table.lower() != old.name.lower()]
-        if self._hidden:
-            return
-        kept = self.access.grants_to_keep(old, job)[1]
-        if len(kept) < len(self.access.grants(self.caller, old)) or (
-            private and not old.guard.private
-        ):
+        self._private_sources(job)
+        if not self._hidden and self.access.would_show(old, job, self.caller):
             raise Denied(
                 f"the statement reads private data that others who can read {old.name} may not. "
                 f"Grant them that, or take {old.name} from them"
@@ -171,9 +169,9 @@ class Draft:
 
     def edit(self, old: Entry, new: Entry, job: Job) -> None:
         sources = made_from(old.name, job, self._private_sources(job), old.made_from)
-        origins = dict(sorted([*(old.origins or {}).items(), *job.origins.items()], reverse=True))
+        origins = earliest(*(old.origins or {}).items(), *job.origins.items())
         self._show(old.name, old, _seen(job))
-        new = replace(new, version=old.version + 1, made_from=sources, origins=origins)
+        new = self._with_sources(replace(new, version=old.version + 1), sources, origins, job)
         self._put(old.name, new, "rows")
 
     def create_view(self, name: str, view: View) -> None:
@@ -193,17 +191,22 @@ class Draft:
         self.view.write(grants_key(name), None)
 
     def rename(self, old: Entry, new: Entry) -> None:
-        """It keeps its grants. A purge of either name will know of the other."""
+        """It keeps its id and its grants. One of an earlier release may now get an id or a birth,
+        which tells it from the table that has had the new name."""
         if new.view:
             self._require_no_circle(new.name, new.view)
         else:
             new = replace(new, origins=origins_of(self.view.base, {old.name: old}, makes=True))
-        former = {old.name.lower(), *self._former(old.name), *self._former(new.name)}
-        grants = self.view.get(grants_key(old.name))
+        id, record = identity.id_of(old.name, old.guard), self.view.get(grants_key(old.name))
+        new = replace(new, guard=replace(old.guard, id=id), birth=old.birth or id)
+        grants = decode(record.value, Grants) if record else None
+        is_current = grants and grants.guard == old.guard.id
         self._show(new.name, old, self._shows[old.name.lower()])
         self.drop(old.name)
-        self.view.write(former_key(new.name), sorted(former - {new.name.lower()}))
-        self.view.write(grants_key(new.name), grants and decode(grants.value, Grants))
+        self._note_names(id, old, new.name.lower())
+        self.view.write(
+            grants_key(new.name), replace(grants, guard=id) if grants and is_current else None
+        )
         self._put(new.name, new, "whole")
 
     def change_schema(self, change: Change) -> None:
@@ -255,8 +258,10 @@ class Draft:
         keys = {key for key in keys if key in read and key.startswith((TABLES, SCHEMAS))}
         expect = {key: record.revision if (record := read[key]) else 0 for key in keys}
         put = {key: value for key, value in written.items() if value}
-        for name in filter(self.has_changed, self.reach):
-            put |= left_behind(self.stored(name), self.entry(name))
+        changed = list(filter(self.has_changed, self.reach))
+        entries = list(map(self.entry, changed))
+        for name in changed:
+            put |= left_behind(self.stored(name), *entries)
         gone = tuple(key for key, value in written.items() if value is None and read[key])
         return Commit(expect, put, gone)
 
@@ -273,12 +278,26 @@ class Draft:
         self.view.write(key_of(name), entry)
         self.reach[name.lower()] = "whole" if self.reach.get(name.lower()) == "whole" else reach
 
-    def _former(self, name: str) -> list[str]:
-        record = self.view.get(former_key(name))
-        return decode(record.value, list[str]) if record else []
+    def _note_names(self, id: str, old: Entry, name: str) -> None:
+        had = dict.fromkeys((*identity.names_had(self.view, id), old.name.lower()))
+        self.view.write(RENAMED + id, [*(each for each in had if each != name), name])
+        if identity.is_known_by_name(old):
+            former = {old.name.lower(), *identity.former_names(self.view, old.name)}
+            former.update(identity.former_names(self.view, name))
+            self.view.write(former_key(name), sorted(former - {name}))
+
+    def _with_sources(
+        self, new: Entry, sources: tuple[Source, ...], origins: dict[str, float], job: Job
+    ) -> Entry:
+        if not self._hidden:  # which may have read tables that only the transaction has
+            drafted = filter(None, map(self.entry, self.reach))
+            origins = bounded.origins(self.view.base, origins, drafted)
+        sources = bounded.made_from(self.view.base, sources, job)
+        return replace(new, made_from=sources, origins=origins)
 
     def _show(self, name: str, old: Entry, more: Iterable[Seen]) -> None:
-        own = [] if self.has_changed(old.name) else [Seen(old.name, old.guard, None)]
+        stored = Seen(old.name, old.guard, None, old.made_from, is_beneath=True)
+        own = [] if self.has_changed(old.name) else [stored]
         self._shows[name.lower()] = list(dict.fromkeys([*self._shows[name.lower()], *own, *more]))
 
     def _private_sources(self, job: Job) -> list[Seen]:

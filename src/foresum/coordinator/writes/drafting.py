@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import Manifests
+from foresum.coordinator.jobs.purged_jobs import origins_by_id
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes import litter
@@ -108,6 +109,9 @@ class Drafting:
             raise NotFound(f"there is no table {name}")
         for blob in filter(None, (entry.table, entry.lookup)):
             await self._entries.write_out(blob)
+        if not entry.view:  # its job's guard does not say which table it is
+            own = origins_by_id(self._records, [entry])
+            entry = replace(entry, origins=own | (entry.origins or {}))
         return replace(detached(entry), guard=draft.guard_of(name))
 
     async def schemas(self, caller: Caller) -> list[Schema]:

@@ -84,7 +84,7 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     """Set when a table is added or uploaded. Each job keeps a copy for each of its tables."""
 
     id: str = ""
-    """Tells this table from earlier and later ones of its name. Grants hold for one id."""
+    """Tells this table from all others, whatever their names. Grants hold for one id."""
     owner: str = ""
     private: bool = False
     era: int = 0
@@ -112,11 +112,17 @@ class Source(NamedTuple):
     """As in its guard. With another count, the name may be another column's."""
 
 
-class Seen(Struct, frozen=True):
+class Seen(Struct, frozen=True, omit_defaults=True):
     table: str
     guard: Guard
     columns: tuple[str, ...] | None
     """None is all."""
+    made_from: tuple[Source, ...] = ()
+    """The table's, if what is seen may go into another."""
+    is_unlisted: bool = False
+    """Whether its rows were read with no list of the columns. A view's never are."""
+    is_beneath: bool = False
+    """Whether it is the stored form of an uncommitted table, and so is read in the same columns."""
 
 
 class Grant(Struct, frozen=True, omit_defaults=True):

@@ -14,7 +14,8 @@ FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
-FORMER_NAMES = "catalog/former/"
+FORMER_NAMES, RENAMED = "catalog/former/", "catalog/renamed/"
+"""The second has, by id, the names that a table has had: see `coordinator.access.identity`."""
 UNWITNESSED = "?"
 """In `SourceState.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
 Follow = Literal["watched", "announced"]
@@ -37,8 +38,13 @@ def grants_key(name: str) -> str:
     return GRANTS + key_of(name).removeprefix(TABLES)
 
 
-def closed_key(name: str, guard: Guard) -> str:
-    """It holds the private guard that has closed the jobs which read the table under this one."""
+def closed_key(id: str, era: int) -> str:
+    """It holds the private guard that has closed the jobs which read the table in that era."""
+    return f"{TOMBSTONES}{id}.{era}"
+
+
+def closed_key_by_name(name: str, guard: Guard) -> str:
+    """Where 0.6.0 and earlier kept that."""
     return f"{TOMBSTONES}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
 
 
@@ -48,7 +54,7 @@ def retired_key(name: str) -> str:
 
 
 def former_key(name: str) -> str:
-    """It lists the names that tables had before they were given this one, and outlasts a drop."""
+    """It lists bare names that tables had before they were given this one, and outlasts a drop."""
     return FORMER_NAMES + key_of(name).removeprefix(TABLES)
 
 

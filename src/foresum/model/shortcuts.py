@@ -194,7 +194,7 @@ REUSE = Shortcut(
     | features("Request.", "label awaits_exact")
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced is_made shows renames")
-    | features("Seen.", "table guard columns")
+    | features("Seen.", "table guard columns made_from is_unlisted is_beneath")
     | features("Request.", "sql params time_zone seed reuse stop_when_ready allow_stale")
     | features("Request.", "error confidence targets headline simultaneous")
     | features("Request.order=", "significance random")

@@ -7,7 +7,7 @@ each step names the caller, and the coordinator checks every one.
 import asyncio
 import gzip
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -58,10 +58,14 @@ class QuerySession:
             ask = service.Submit(self.caller, id, _portable(request), ticket, sent)
             return await self.front.ask(service.RunJob(ask))
 
-    async def commit(self, id: str, sent: int, series: str, since: dict[str, int]) -> None:
+    async def commit(
+        self, id: str, sent: int, series: str, since: dict[str, int], read: Mapping[str, str]
+    ) -> None:
         """Carry out the steps that the caller's transaction holds."""
         with self.front.ticket(self._is_waiting) as ticket:
-            await self.front.ask(CommitSteps(self.caller, ticket, id, sent, series, since))
+            await self.front.ask(
+                CommitSteps(self.caller, ticket, id, sent, series, since, dict(read))
+            )
 
     def seeing(self, held: Uncommitted | None) -> "QuerySession":
         return QuerySession(self.front, replace(self.caller, uncommitted=held), self._is_waiting)

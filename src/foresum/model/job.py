@@ -136,7 +136,7 @@ class Job(Struct, frozen=True):
     id: str
     user: str
     submitted: float
-    """Unix time. It is the query's `now()`."""
+    """Unix time."""
     request: Request
     table: str
     """The blob id of the pinned `Table`. Empty if it reads no table of files."""
@@ -202,6 +202,15 @@ class Job(Struct, frozen=True):
     route: RouteKind | None = None
     """As it was first compiled. A later owner takes it again, wherever there is a choice."""
     allowance: Allowance = Allowance()
+    began: float | None = None
+    """The Unix time of its transaction, if it has one and may read the clock."""
+    versions: dict[str, str] = {}
+    """Of its tables and views, if its transaction is isolated."""
+
+    @property
+    def now(self) -> float:
+        """The query's `now()`."""
+        return self.began or self.submitted
 
     @property
     def pins(self) -> list[Pin]:

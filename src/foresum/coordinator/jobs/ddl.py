@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.receipts import Call
-from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs import rules, versions
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes.contents import Overtaken
@@ -177,6 +177,7 @@ class Changes:
             if ask.sent < receipts.floor_of(records):
                 raise Unavailable("the commit is too old to tell whether it has taken effect")
             expect = {receipt: 0, receipts.FLOOR: revision_of(records, receipts.FLOOR)}
+            expect |= versions.unchanged(records, ask.read, self._catalog.access.entry)
             return Commit(expect, {receipt: encode(receipts.Receipt())})
 
         def calls(name: str) -> Call:

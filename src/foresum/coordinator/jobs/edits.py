@@ -45,7 +45,7 @@ def require_editable(entry: Entry, types: Mapping[str, str]) -> None:
 
 @errand
 def cast_values(query: str, types: list[str]) -> str:
-    return writing.with_cast_values(query, types)
+    return writing.with_cast_values(query, types) or query
 
 
 def require_fit(given: Outline, listed: Mapping[str, str]) -> None:

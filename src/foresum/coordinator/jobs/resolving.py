@@ -30,7 +30,7 @@ from foresum.model.codec import table_to_bytes
 from foresum.model.errors import NotFound, QueryError
 from foresum.model.job import Request
 from foresum.model.messages.control import SpellOut
-from foresum.sql.syntax.parse import table_key
+from foresum.sql.syntax.parse import may_name_public, table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]
 """Gives the rows that the caller may see."""
@@ -92,7 +92,7 @@ class Resolver:
         self, caller: Caller, request: Request, entries: dict[str, Entry]
     ) -> Resolved:
         views = {name: entry.view for name, entry in entries.items() if entry.view}
-        if not (views or any("." in name for name in entries)):
+        if not (views or any("." in name for name in entries) or may_name_public(request.sql)):
             return Resolved(request, entries, caller, request, {})
         hidden = {
             name: sorted(await self._catalog.columns.hidden(caller, entry))

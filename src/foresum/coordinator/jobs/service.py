@@ -32,6 +32,7 @@ from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.stranded import Stranded
 from foresum.coordinator.jobs.submitting import Submits
 from foresum.coordinator.jobs.version_moves import Moves
+from foresum.coordinator.jobs.versions import version_of, versions_read
 from foresum.coordinator.restoring import own_revision
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes.drafting import Drafting
@@ -44,7 +45,8 @@ from foresum.model.job import STAGE_MARK, Progress, Request
 from foresum.model.messages.api import Outline
 from foresum.model.messages.control import PutPage, Story
 from foresum.model.messages.service import Evaluate, Sent, Stowed, Translate, Translation
-from foresum.model.messages.transactions import CommitSteps, TryStep
+from foresum.model.messages.transactions import CommitSteps, GetVersions, TryStep
+from foresum.model.sql.writing import assigned_types
 from foresum.model.table import Table
 from foresum.wire import WHILE_ALIVE
 
@@ -116,9 +118,17 @@ class Jobs:
 
     async def types_in(self, caller: Caller, table: str) -> dict[str, str]:
         await self._store.mirror.sync()
-        return await self._catalog.columns.sql_types(
-            caller, await self.resolver.entry(caller, table)
-        )
+        entry = await self.resolver.entry(caller, table)
+        types = await self._catalog.columns.sql_types(caller, entry)
+        return assigned_types(types, dict(entry.kinds or ()))
+
+    async def versions(self, ask: GetVersions) -> dict[str, str]:
+        if ask.job:
+            return versions_read((await self.status(ask.job)).job)
+        await self._store.mirror.sync()
+        return {
+            each.name.lower(): version_of(each) for each in self._catalog.access.tables(ask.caller)
+        }
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         return await self._submits.describe(caller, request, is_listed)

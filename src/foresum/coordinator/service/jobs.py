@@ -22,7 +22,13 @@ from foresum.model.job import Job, Progress, Request
 from foresum.model.messages import service
 from foresum.model.messages.api import JobInfo
 from foresum.model.messages.control import Story
-from foresum.model.messages.transactions import CommitSteps, GetTypes, ListSchemas, TryStep
+from foresum.model.messages.transactions import (
+    CommitSteps,
+    GetTypes,
+    GetVersions,
+    ListSchemas,
+    TryStep,
+)
 from foresum.model.sql.statements import opens_a_write
 
 log = logging.getLogger(__name__)
@@ -37,6 +43,7 @@ class JobAnswers:
             CommitSteps: self._commit,
             TryStep: lambda _, ask: jobs.try_step(ask),
             GetTypes: lambda _, ask: jobs.types_in(ask.caller, ask.table),
+            GetVersions: lambda _, ask: jobs.versions(ask),
             ListSchemas: lambda _, ask: jobs.drafting.schemas(ask.caller),
             service.ListColumns: lambda _, ask: jobs.drafting.listing(ask.caller),
             service.DescribeQuery: lambda _, ask: jobs.describe(ask.caller, ask.request),

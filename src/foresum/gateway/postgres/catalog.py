@@ -16,7 +16,7 @@ from foresum.gateway.postgres.settings import VERSION, SessionSettings
 from foresum.model.catalog import information
 from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import TableColumns
-from foresum.model.sql.lexing import STORED, Token, literal, spell
+from foresum.model.sql.lexing import Token, literal, spell
 from foresum.model.sql.parameters import Parameter, Typed
 from foresum.model.sql.writing import DATABASE, PUBLIC, TEMPORARY
 
@@ -191,27 +191,18 @@ def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
 
 
 def unqualified(tokens: list[Token]) -> list[Token]:
-    """Without the names that say nothing: the database, `pg_catalog` and `public`.
+    """Without the database and `pg_catalog`, which say nothing.
 
-    But `public.x` is left alone unless `x` is read as a table, as it could be a struct's field, or
-    if another schema's `x` could be taken for it.
+    `public` is resolved on the syntax tree, but DuckDB cannot parse it before `table.*`.
     """
     tokens = _without_database(tokens)
-    names = [token.name for token in tokens]
-    reads = [[word, PUBLIC, "."] for word in ("from", "join", "copy", "using")]
-    tables = {name for at, name in enumerate(names) if names[max(at - 3, 0) : at] in reads}
-    shared = {
-        c for a, b, c in zip(names, names[1:], names[2:], strict=False) if b == "." and a != PUBLIC
-    }
     kept: list[Token] = []
     for at, token in enumerate(tokens):
         schema = kept[-2].name if len(kept) > 1 and kept[-1].text == "." else ""
-        is_doubtful = token.name in shared and names[at + 1 : at + 2] == ["."]
         if schema == "pg_catalog" or (
-            schema == PUBLIC and token.name in tables and not is_doubtful
+            schema == PUBLIC and [each.text for each in tokens[at + 1 : at + 3]] == [".", "*"]
         ):
-            mark = STORED * (schema == PUBLIC and "with" in names)
-            token = token._replace(before=(kept[-2].before or " ") + mark)
+            token = token._replace(before=kept[-2].before or " ")
             del kept[-2:]
         kept.append(token)
     return kept

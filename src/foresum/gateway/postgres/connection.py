@@ -21,7 +21,7 @@ from functools import partial
 import pyarrow as pa
 
 from foresum.gateway.front import Front
-from foresum.gateway.postgres import types
+from foresum.gateway.postgres import loading, types
 from foresum.gateway.postgres.aside import aside
 from foresum.gateway.postgres.fetching import Copy, Declare, Fetch, fetching_in
 from foresum.gateway.postgres.handshake import Opening
@@ -35,7 +35,7 @@ from foresum.gateway.postgres.messages import (
     are_as_told,
     formats_for,
     message,
-    read_message,
+    read_or_skip,
     report,
     state_of,
 )
@@ -61,7 +61,7 @@ from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
 from foresum.model.messages.service import GetRevision
 from foresum.model.messages.transactions import HearCancels
-from foresum.model.sql.lexing import Token, statements
+from foresum.model.sql.lexing import Token
 from foresum.model.sql.statements import place_of_destination
 from foresum.system import Background
 
@@ -70,10 +70,6 @@ PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
 THREADED_BYTES = 1 << 20
 CATCH_UP_SECONDS = 1.0
 log = logging.getLogger(__name__)
-
-
-async def _lexed(text: str) -> list[list[Token]]:
-    return await aside(len(text), statements, text) or [[]]
 
 
 def _is_light(piece: pa.Table) -> bool:
@@ -139,7 +135,7 @@ class Conversation:
         await self._ready()
         has_failed, is_idle = False, True
         while True:
-            letter, fields = await read_message(self._reader, self._most + 1024)
+            letter, fields = await read_or_skip(self._reader, self._most * loading.LOADED)
             self._sent_after = self._reader.sent_after
             if is_idle:
                 self._outcomes.is_cancelled = False
@@ -157,8 +153,10 @@ class Conversation:
             elif letter == b"H" or has_failed or len(self._unsent) > 64:
                 await self._flush()
 
-    async def _step(self, letter: bytes, fields: Fields) -> bool:
+    async def _step(self, letter: bytes, fields: Fields | None) -> bool:
         try:
+            if fields is None:
+                raise loading.too_long(self._most)
             if letter != b"E":
                 await self._describe_portal()
             if letter != b"S":
@@ -207,8 +205,11 @@ class Conversation:
                 self._writer.transport.abort()
                 raise ConnectionResetError(str(error)) from error
 
+    async def _lexed(self, text: str) -> list[list[Token]]:
+        return await aside(len(text), loading.lexed, text, self._most) or [[]]
+
     async def _simple_query(self, fields: Fields) -> None:
-        for number, tokens in enumerate(await _lexed(fields.text())):
+        for number, tokens in enumerate(await self._lexed(fields.text())):
             if number:
                 await asyncio.sleep(0)  # thousands of them may have nothing to wait for
             self._pay_tag()
@@ -217,7 +218,7 @@ class Conversation:
     async def _parse(self, fields: Fields) -> None:
         name, (tokens, *others), oids = (
             fields.text(),
-            await _lexed(fields.text()),
+            await self._lexed(fields.text()),
             fields.numbers(4),
         )
         if others:
@@ -225,12 +226,16 @@ class Conversation:
         self._transaction.admit(tokens)
         if name and name in self._statements:
             raise SqlError("42P05", f"there is already a prepared statement {name}")
-        kept = [len(statement.tokens) for statement in self._statements.values()] if name else []
+        kept = (
+            [loading.words_in(statement.tokens) for statement in self._statements.values()]
+            if name
+            else []
+        )
         if len(kept) >= MOST_STATEMENTS or sum(kept) >= MOST_TOKENS:
             raise SqlError(
                 "54000", "this connection keeps too many prepared statements: close some"
             )
-        used = max((int(t.text[1:]) for t in tokens if t.kind == "parameter"), default=0)
+        used = await aside(loading.words_in(tokens), loading.last_parameter, tokens)
         if used >= 1 << 16:
             raise SqlError("42P02", f"there can be no parameter ${used}")
         self._statements[name] = Statement(tokens, oids + [0] * (used - len(oids)), [], [])
@@ -239,6 +244,8 @@ class Conversation:
     async def _bind(self, fields: Fields) -> None:
         name, statement, codes = fields.text(), self._statement(fields.text()), fields.numbers(2)
         self._transaction.admit(statement.tokens)
+        if len(fields) > self._most + 1024 and not loading.is_load(statement.tokens):
+            raise loading.too_long(self._most)
         values = [fields.value() for _ in range(fields.number(2, signed=False))]
         if len(values) != (wanted := len(statement.oids)):
             raise SqlError(VIOLATION, f"the statement has {wanted} parameters, not {len(values)}")
@@ -343,6 +350,8 @@ class Conversation:
             return await portal.result.require_access(True)
         if not is_query(tokens := portal.statement.tokens):
             raise SqlError(UNSUPPORTED, "only a query's rows can be copied or fetched")
+        if tokens[0].name != "show":
+            await self._runner.begin_query()
         result = await self._runner.query(tokens, portal.params)
         told = portal.headings or ([] if is_described else portal.statement.promised)
         if told and not are_as_told(result.headings, told, result.names_vary):
@@ -392,13 +401,19 @@ class Conversation:
         if [token.name for token in tokens[:2]] == ["create", "index"]:  # as pandas sends unasked
             self._warn(["Foresum has no indexes, so none is made. No answer depends on one"])
             return "CREATE INDEX"
-        if change := await aside(len(tokens), change_of, tokens):
+        if change := await aside(len(tokens), change_of, loading.opening(tokens)):
             transaction.require_writable(change.tag)
-            tag, warnings = await self._runner.write(change, tokens, params)
+            await self._runner.begin_query()
+            if loading.is_load(tokens):
+                tag, warnings = await self._runner.load(change, tokens, params, self._most)
+            else:
+                tag, warnings = await self._runner.write(change, tokens, params)
             self._warn(warnings)
             return tag
         if place_of_destination(tokens):
             transaction.require_writable("COPY TO")
+            await self._runner.begin_query()
+            transaction.isolation.require_first("COPY TO")
             tag, warnings = await self._runner.unload(tokens, params)
             self._warn(warnings)
             return tag

@@ -12,7 +12,8 @@ from typing import Any, NamedTuple
 from foresum.model import errors
 from foresum.model.causes import TOO_LONG, Cause, cause_of
 
-OPENING_BYTES = 10_000
+OPENING_BYTES, LONGEST = 10_000, 2**30 - 1
+"""Postgres has the same limits on a first message and on any other."""
 CHANGED = "cached plan must not change result type"
 STATES: dict[Cause, str] = {
     "": "42000",
@@ -57,6 +58,9 @@ def state_of(error: Exception) -> str:
 class Fields:
     def __init__(self, body: bytes) -> None:
         self._body, self._at = body, 0
+
+    def __len__(self) -> int:
+        return len(self._body)
 
     def take(self, size: int) -> bytes:
         if not 0 <= size <= len(self._body) - self._at:
@@ -110,11 +114,25 @@ async def read_message(reader: asyncio.StreamReader, most: int) -> tuple[bytes, 
     return await reader.readexactly(1), Fields(await _body(reader, most))
 
 
+async def read_or_skip(reader: asyncio.StreamReader, most: int) -> tuple[bytes, Fields | None]:
+    """A longer one is passed over, so that it can be refused on a connection that still works."""
+    letter, size = await reader.readexactly(1), await _size(reader, LONGEST)
+    if size <= most:
+        return letter, Fields(await reader.readexactly(size))
+    while size:
+        size -= len(await reader.readexactly(min(size, 1 << 16)))
+    return letter, None
+
+
 async def _body(reader: asyncio.StreamReader, most: int) -> bytes:
+    return await reader.readexactly(await _size(reader, most))
+
+
+async def _size(reader: asyncio.StreamReader, most: int) -> int:
     size = int.from_bytes(await reader.readexactly(4)) - 4
     if not 0 <= size <= most:
         raise SqlError(VIOLATION, f"a message may take {most:,} bytes at most")
-    return await reader.readexactly(size)
+    return size
 
 
 class Heading(NamedTuple):

@@ -6,7 +6,7 @@ coordinator's word settles it, and without that the client is told that the outc
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from itertools import count
 from math import inf
@@ -46,6 +46,8 @@ class Outcomes:
     def __init__(self, settings: SessionSettings, key: bytes, chores: Background) -> None:
         self._settings, self._chores = settings, chores
         self._key, self.label = key, label_of(key)
+        self.sent = Sent(series=self.label)
+        """What the jobs of the statement in hand are told of its transaction."""
         self.is_cancelled = False
         """Whether the client has cancelled what it has sent since the last reply."""
         self._limit: asyncio.Timeout | None = None
@@ -83,7 +85,7 @@ class Outcomes:
         self, session: QuerySession, request: Request, since: int | None = None
     ) -> Manifest:
         """Of a job that changes nothing by itself."""
-        id, sent = self._new_id(), Sent(since, series=self.label)
+        id, sent = self._new_id(), self.sent._replace(since=since)
         try:
             if answer := (await patiently(lambda: session.run(id, request, sent)))[1]:
                 return decode(await patiently(lambda: answer.read(session.front.blob)), Manifest)
@@ -92,15 +94,17 @@ class Outcomes:
             self._tidying = self._chores.start(self._abandon(session, id))
             raise
 
-    async def commit(self, session: QuerySession, sent: int, since: dict[str, int]) -> None:
+    async def commit(
+        self, session: QuerySession, sent: int, since: dict[str, int], read: Mapping[str, str] = {}
+    ) -> None:
         id = self._new_id()
-        await _settled(lambda: session.commit(id, sent, self.label, since), COMMIT_UNKNOWN)
+        await _settled(lambda: session.commit(id, sent, self.label, since, read), COMMIT_UNKNOWN)
 
     async def unload(
         self, session: QuerySession, request: Request, deadline: float | None
     ) -> Manifest:
         """A cancel may come too late, so the job says how it ended."""
-        id, sent = self._new_id(), Sent(series=self.label)
+        id, sent = self._new_id(), self.sent
         clock, tries = asyncio.get_running_loop().time, count()
 
         def is_wanted() -> bool:

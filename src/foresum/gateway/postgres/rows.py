@@ -115,7 +115,7 @@ def _text(column: pa.Array, kind: types.PgType) -> pa.Array:
         return pa.array(to_python(column.cast(pa.time64("us"), safe=False)), pa.string())
     if kind is types.BYTEA:
         return pa.array([v if v is None else f"\\x{v.hex()}" for v in column.to_pylist()])
-    if kind is types.JSON:
+    if kind is types.JSON and pa.types.is_nested(column.type):
         return pa.array([v if v is None else to_json(v) for v in to_python(column)])
     if kind is types.INTERVAL:
         return pa.array([v and _interval(*v) for v in column.to_pylist()])

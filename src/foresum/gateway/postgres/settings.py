@@ -53,6 +53,9 @@ FIXED = {
     "lc_collate": "c",
     "array_nulls": "on|true",
     "transform_null_equals": "off|false",
+    "extra_float_digits": "[1-3]",
+    "timezone_abbreviations": "default",
+    "quote_all_identifiers": "off|false",
     "role": "none",
     "session_authorization": "",
     "time_zone": "",
@@ -63,8 +66,14 @@ FIXED = {
     "default_order": "asc(ending)?",
     "ieee_floating_point_ops": "on|true",
     "integer_division": "off|false",
+    "old_implicit_casting": "off|false",
+    "disable_timestamptz_casts": "off|false",
+    "scalar_subquery_error_on_multiple_rows": "on|true",
+    "preserve_identifier_case": "on|true",
+    "schema": "public",
 }
 """What each may be set to. From `calendar` on they are DuckDB's."""
+LEVELS = "read uncommitted", "read committed", "repeatable read", "serializable"
 ALIASES = {"time zone": "timezone", "transaction isolation level": "transaction_isolation"}
 ALIASES |= {"session authorization": "session_authorization"}
 TRUTHS = dict.fromkeys(("on", "true", "yes", "1"), True) | dict.fromkeys(
@@ -119,6 +128,7 @@ class SessionSettings:
         if value is None and name in FIXED:
             return
         value = self._first.get(name, "") if value is None else value
+        value = value.lower() if name.endswith("transaction_isolation") else value
         if name == "timezone":
             value = "UTC" if NO_OFFSET.fullmatch(value) else _zones().get(value.lower(), value)
         if name.startswith(OURS) and name not in self.values:
@@ -195,8 +205,13 @@ def _check(values: dict[str, str], name: str) -> None:
             raise ValueError("it is a number of us, ms, s, min, h or d")
         elif name.endswith("_read_only") and values[name].lower() not in TRUTHS:
             raise ValueError("it is on or off")
-        elif name == "search_path" and "public" not in re.split(r'[\s,"]+', values[name].lower()):
-            raise ValueError("it must have public, where every name without a schema is")
+        elif name.endswith("transaction_isolation") and values[name] not in LEVELS:
+            raise ValueError(f"it is one of {', '.join(LEVELS)}")
+        elif name == "search_path":
+            if "public" not in (path := re.split(r'[\s,"]+', values[name].lower())):
+                raise ValueError("it must have public, where every name without a schema is")
+            if "pg_temp" in path[path.index("public") :]:
+                raise ValueError("a temporary table is always looked for first")
         if name.startswith(OURS):
             _request(values, "")
             words = CHOICES.get(name.removeprefix(OURS))

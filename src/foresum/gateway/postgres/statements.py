@@ -26,6 +26,7 @@ from foresum.gateway.postgres import (
     activity,
     catalog,
     inferring,
+    loading,
     templates,
     types,
     untyped,
@@ -41,6 +42,7 @@ from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
+from foresum.model.arrow.crossing import is_json
 from foresum.model.catalog.access import Step
 from foresum.model.catalog.view import View
 from foresum.model.causes import JobFailed
@@ -167,7 +169,8 @@ class StatementRunner:
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
-        query = await aside(len(tokens), _query_if_any, await self._with_cast_values(tokens))
+        tokens = await aside(loading.words_in(tokens), list, loading.each_token(tokens))
+        query = await aside(len(tokens), _query_if_any, await self._with_casts(tokens))
         if isinstance(declare := fetching_in(tokens), Declare):
             query = declare.query
         examples = list(map(types.example_of, oids))
@@ -178,6 +181,14 @@ class StatementRunner:
             return {}
 
         return await inferring.inferred(query, oids, compare)
+
+    async def begin_query(self) -> None:
+        """Before each statement that may read a table."""
+        isolation = self._transaction.isolation
+        async with self._outcomes.stoppable():
+            await isolation.before_query(self._plain, self._transaction.is_strict)
+        told = self._outcomes.sent._replace(began=isolation.began, is_isolated=isolation.is_strict)
+        self._outcomes.sent = told
 
     async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
         async with self._outcomes.stoppable():
@@ -205,6 +216,7 @@ class StatementRunner:
             if step is None:
                 date = None if change.verb == "insert" else since[change.name.lower()]
                 made = await self._outcomes.answer(session, request, date)
+                await self._transaction.isolation.after_job(self._plain, made.job)
                 ask = TryStep(session.caller, replace(asked, job=made.job))
                 step, rows = await patiently(lambda: session.front.ask(ask))
                 warnings = (*made.warnings, *warnings)
@@ -218,6 +230,20 @@ class StatementRunner:
         self._transaction.writes = before.after(step, since, time.monotonic())
         return _tag_of(step, tokens, rows), warnings
 
+    async def load(
+        self, change: Change, tokens: list[Token], arguments: list[Argument], most: int
+    ) -> tuple[str, Sequence[str]]:
+        """As `write`, for an INSERT of many rows. `most` is `query_bytes`."""
+        self._transaction.writes.require_unshadowed(tokens)
+        count, warnings = 0, dict[str, None]()
+        async with self._outcomes.stoppable():
+            parts = change, tokens[-1], arguments, await self._types_of(change), most
+            for sql, own in await aside(loading.words_in(tokens), loading.batches, *parts):
+                (batch,) = await aside(len(sql), statements, sql)
+                tag, said = await self.write(change, batch, own)
+                count, warnings = count + int(tag.split()[-1]), warnings | dict.fromkeys(said)
+        return f"INSERT 0 {count}", list(warnings)
+
     async def unload(
         self, tokens: list[Token], arguments: list[Argument]
     ) -> tuple[str, Sequence[str]]:
@@ -230,6 +256,7 @@ class StatementRunner:
         manifest = await self._outcomes.unload(self._session, request, deadline)
         is_outdated = False
         with suppress(Error):  # its files stand
+            await self._transaction.isolation.after_job(self._plain, manifest.job)
             is_outdated = not await self._holds(asked, meant)
         if is_outdated:
             why = "the files were written, but for types that their table has since changed"
@@ -243,13 +270,15 @@ class StatementRunner:
         sent, fences = await patiently(self._revision), held.fences(self.dates, sent_after)
         self._outcomes.require_wanted()
         async with self._renewing(held.since):
-            await self._outcomes.commit(self._session, sent, fences)
+            await self._outcomes.commit(
+                self._session, sent, fences, self._transaction.isolation.read
+            )
 
     async def _translated(
         self, change: Change, tokens: list[Token], arguments: list[Argument]
     ) -> tuple[Request, Request, Translation]:
         """The statement as it was written, and as its job is to be sent."""
-        tokens = await self._with_cast_values(tokens)
+        tokens = await self._with_casts(tokens)
         params = await self._settled(await aside(len(tokens), _query_in, tokens), arguments)
         written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
@@ -258,15 +287,17 @@ class StatementRunner:
         request, meant = await self._meant(asked, makes=change.kind)
         return asked, replace(request, stop_when_ready=False), meant
 
-    async def _with_cast_values(self, tokens: list[Token]) -> list[Token]:
-        """An INSERT's, so that they get Postgres's casts, and its parameters get types."""
+    async def _with_casts(self, tokens: list[Token]) -> list[Token]:
+        """An INSERT's, so that they get Postgres's meaning, and its parameters get types."""
         if not tokens or tokens[0].name != "insert":
             return tokens
-        statement, session = await _read(Request(spell(tokens))), self._session
+        statement = await _read(Request(spell(tokens)))
         assert statement.change
-        ask = GetTypes(session.caller, statement.change.name)
-        types = await patiently(lambda: session.front.ask(ask))
-        return await aside(len(tokens), _cast_values, statement, types)
+        return await aside(len(tokens), _cast, statement, await self._types_of(statement.change))
+
+    async def _types_of(self, insert: Change) -> dict[str, str]:
+        ask = GetTypes(self._session.caller, insert.name)
+        return await patiently(lambda: self._plain.front.ask(ask))
 
     async def _dates_of(self, change: Change) -> dict[str, int]:
         known = self._transaction.writes.since
@@ -344,7 +375,7 @@ class StatementRunner:
     ) -> ResultSet:
         outline = await patiently(lambda: self._session.describe(request, is_probe))
         shape = Shape(outline.names, outline.measures, self._settings.has_bounds, sides)
-        return ResultSet(shape.headings(outline.types), _whole(outline.cells))
+        return ResultSet(_headings(shape, outline.cells), _whole(outline.cells))
 
     async def _route(
         self,
@@ -415,7 +446,8 @@ class StatementRunner:
         relations = await aside(count, catalog.relations, sql, tables, schemas, settings, *who)
         lister = self._plain if activity.VIEW in sql.lower() else None
         relations["_running"] = await patiently(lambda: activity.running(lister))
-        return Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
+        zone, now = settings.get("timezone"), self._transaction.isolation.began or time.time()
+        return Evaluate(caller, sql, zone, catalog.SETUP, relations, now=now)
 
     async def _evaluate(
         self, tokens: list[Token], params: list[Parameter], is_run: bool
@@ -474,10 +506,11 @@ class StatementRunner:
 
     async def _run_job(self, written: Request) -> ResultSet:
         request, meant, manifest = await self._answered(written)
+        await self._transaction.isolation.after_job(self._plain, manifest.job)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         shape = Shape(manifest.names, manifest.measures, self._settings.has_bounds, meant.sides)
-        kinds = manifest.values(manifest.answer.cells).schema.types
+        values = manifest.values(manifest.answer.cells)
         limits = meant.limits if manifest.exact and not request.stop_when_ready else {}
         rows = self._session.rows(manifest)
         pieces = (
@@ -489,14 +522,14 @@ class StatementRunner:
             await patiently(lambda: require(is_due))
 
         warnings = (*manifest.warnings, *meant.warnings)
-        result = ResultSet(shape.headings(kinds), pieces, warnings, require_access)
+        result = ResultSet(_headings(shape, values), pieces, warnings, require_access)
         return _with_numerics(result._replace(notice=notice_of(manifest)), meant.numerics)
 
 
-def _cast_values(insert: Statement, types: Mapping[str, str]) -> list[Token]:
+def _cast(insert: Statement, types: Mapping[str, str]) -> list[Token]:
     assert insert.change
     listed = list(writing.listed_types(insert.change, types).values())
-    return statements(insert.spelled(writing.with_cast_values(insert.query, listed)))[0]
+    return statements(insert.spelled(writing.with_casts(insert.query, listed)))[0]
 
 
 def _tag_of(step: Step, tokens: list[Token], rows: int) -> str:
@@ -507,6 +540,14 @@ def _tag_of(step: Step, tokens: list[Token], rows: int) -> str:
     if change.tag == "CREATE TABLE" and not change.is_blank:
         return f"SELECT {rows}" if step.job else "CREATE TABLE AS"
     return change.tag
+
+
+def _headings(shape: Shape, values: pa.Table) -> list[Heading]:
+    """Arrow has JSON as text, with a note."""
+    headings = shape.headings(values.schema.types)
+    for place in (place for place, field in enumerate(values.schema) if is_json(field)):
+        headings[place] = headings[place]._replace(oid=types.JSON.oid)
+    return headings
 
 
 def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
@@ -525,7 +566,7 @@ def _shown(manifest: Manifest, rows: pa.Table, limits: Mapping[str, float]) -> p
 
 
 def _small(rows: pa.Table) -> ResultSet:
-    return ResultSet(Shape(rows.column_names, []).headings(rows.schema.types), _whole(rows))
+    return ResultSet(_headings(Shape(rows.column_names, []), rows), _whole(rows))
 
 
 async def _whole(rows: pa.Table) -> AsyncIterator[pa.Table]:

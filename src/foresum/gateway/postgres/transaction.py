@@ -1,6 +1,6 @@
 """Transactions, and the other commands that change only the connection.
 
-Every statement reads the tables as they are when it begins. A transaction holds its writes until it
+A transaction has one time, and may have one snapshot: see `isolation`. It holds its writes until it
 commits: see `writes`. It also scopes `SET`, may forbid writes, and after an error refuses all
 statements until it is rolled back. Outside BEGIN, the statements up to the next `Sync` or the end
 of a simple query are one implicit transaction, as in Postgres.
@@ -9,20 +9,25 @@ of a simple query are one implicit transaction, as in Postgres.
 import re
 from typing import NamedTuple
 
+from foresum.gateway.postgres.isolation import Isolation
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
-from foresum.gateway.postgres.settings import SessionSettings, setting_named
+from foresum.gateway.postgres.settings import LEVELS, SessionSettings, setting_named
 from foresum.gateway.postgres.writes import Writes
 from foresum.model.catalog.access import Uncommitted
-from foresum.model.sql.lexing import Token, spell
+from foresum.model.sql.lexing import Token, beginning, spell
 
 WRITES = {"update", "merge", "grant"}
 ONLY_WRITES = "the only writes are CREATE, DROP, INSERT, DELETE, TRUNCATE and ALTER ... RENAME"
 ENDINGS = {"commit", "end", "rollback", "abort"}
 FAILED = "current transaction is aborted, commands ignored until end of transaction block"
-READ_ONLY, BY_DEFAULT = "transaction_read_only", "default_transaction_read_only"
+READ_ONLY, LEVEL = MODES = "transaction_read_only", "transaction_isolation"
+"""These last for one transaction. Each has a setting for its default."""
 MOST_SAVEPOINTS = 10_000
-_LEVEL = "serializable|repeatable read|read (un)?committed"
-_MODE = f"isolation level ({_LEVEL})|read (only|write)|(not )?deferrable"
+_LEVEL = re.compile(f"isolation level ({'|'.join(LEVELS)})")
+_MODE = f"{_LEVEL.pattern}|read (only|write)|(not )?deferrable"
+_MODES = re.compile(
+    f"set (session characteristics as |session |local )?transaction(( ,)? ({_MODE}))+"
+)
 _WORK = "( work| transaction)?"
 _FORMS = re.compile(
     f"(begin{_WORK}|start transaction)(( ,)? ({_MODE}))*|(commit|rollback) prepared .*"
@@ -35,7 +40,7 @@ def _words(tokens: list[Token]) -> list[str]:
     """A statement that follows BEGIN or COMMIT with no semicolon must not be passed over."""
     words = [token.name for token in tokens]
     if words[0] in ("begin", "start", *ENDINGS) and not _FORMS.fullmatch(" ".join(words)):
-        raise SqlError("42601", f"syntax error in {spell(tokens[:4])[:60]}")
+        raise SqlError("42601", f"syntax error in {beginning(tokens, 4)}")
     return words
 
 
@@ -63,7 +68,13 @@ class Transaction:
         """What `SET LOCAL` has hidden. It is replaced and never changed."""
         self.writes = self.writes.ended()
         self._savepoints = [self._savepoint(None)]
-        self._set(READ_ONLY, self._settings.get(BY_DEFAULT), is_local=True)
+        self.isolation = Isolation()
+        self._set_modes([self._settings.get(f"default_{mode}") for mode in MODES])
+
+    @property
+    def is_strict(self) -> bool:
+        """Whether its level calls for one snapshot."""
+        return self._settings.get(LEVEL) in LEVELS[2:]
 
     def sync(self) -> bytes:
         """End an implicit transaction. Gives the status that clients are told."""
@@ -88,6 +99,7 @@ class Transaction:
         self._start()
 
     def admit(self, tokens: list[Token]) -> None:
+        self.isolation.begin()
         if self._has_failed and tokens and tokens[0].name not in ENDINGS:
             raise SqlError("25P02", FAILED)
 
@@ -100,7 +112,7 @@ class Transaction:
         match words := _words(tokens):
             case ["begin" | "start", *_]:
                 self.is_block = True
-                self._set_mode(READ_ONLY, words)
+                self._set_stated(words)
                 return "BEGIN"
             case ["savepoint", name] | ["release", name] | ["release", "savepoint", name]:
                 return self._mark(words[0], name)
@@ -109,8 +121,13 @@ class Transaction:
                 return "ROLLBACK"
             case _ if ends_transaction(tokens):
                 return self._end(words)
-            case ["set", "transaction", *_] | ["set", "session", "characteristics", *_]:
-                self._set_mode(READ_ONLY if words[1] == "transaction" else BY_DEFAULT, words)
+            case ["set", "transaction", *_] | [
+                "set",
+                "session" | "local",
+                "characteristics" | "transaction",
+                *_,
+            ]:
+                self._set_characteristics(tokens, words)
                 return "SET"
             case ["set", "constraints", *_]:
                 return "SET CONSTRAINTS"
@@ -125,16 +142,16 @@ class Transaction:
             case ["reset" | "discard", "all"]:
                 if words[0] == "discard":
                     self._drop_temporary()
-                is_read_only, self._hidden = self._settings.get(READ_ONLY), {}
+                modes, self._hidden = list(map(self._settings.get, MODES)), {}
                 self._settings.reset()
-                self._set(READ_ONLY, is_read_only, is_local=True)
+                self._set_modes(modes)
                 return "RESET" if words[0] == "reset" else "DISCARD ALL"
             case ["reset", _, *_]:
                 self._set(setting_named(tokens[1:]), None)
                 return "RESET"
         if words[0] in WRITES:
-            raise SqlError("25006", f"{spell(tokens[:2])[:60]} is refused: {ONLY_WRITES}")
-        raise SqlError(UNSUPPORTED, f"{spell(tokens[:2])[:60]} is not supported")
+            raise SqlError("25006", f"{beginning(tokens, 2)} is refused: {ONLY_WRITES}")
+        raise SqlError(UNSUPPORTED, f"{beginning(tokens, 2)} is not supported")
 
     def _drop_temporary(self) -> None:
         self.writes = self.writes._replace(held=Uncommitted(tuple(self.writes.held.lasting)))
@@ -169,18 +186,30 @@ class Transaction:
 
     def _end(self, words: list[str]) -> str:
         is_undone = self._has_failed or words[0] in ("rollback", "abort")
-        is_read_only = self._settings.get(READ_ONLY)
+        modes = list(map(self._settings.get, MODES))
         if is_undone:
             self._roll_back(0)
         self._commit()
         if words[-2:] == ["and", "chain"]:
             self.is_block = True
-            self._set(READ_ONLY, is_read_only, is_local=True)
+            self.isolation.begin()
+            self._set_modes(modes)
         return "ROLLBACK" if is_undone else "COMMIT"
 
-    def _set_mode(self, name: str, words: list[str]) -> None:
-        if "only" in words or "write" in words:
-            self._set(name, "on" if "only" in words else "off")
+    def _set_modes(self, values: list[str]) -> None:
+        for mode, value in zip(MODES, values, strict=True):
+            self._set(mode, value)
+
+    def _set_characteristics(self, tokens: list[Token], words: list[str]) -> None:
+        if not _MODES.fullmatch(" ".join(words)):
+            raise SqlError(UNSUPPORTED, f"{beginning(tokens, 5)} is not supported")
+        self._set_stated(words, "default_" * ("characteristics" in words))
+
+    def _set_stated(self, words: list[str], prefix: str = "") -> None:
+        if access := [word for word in words if word in ("only", "write")]:
+            self._set(prefix + READ_ONLY, "on" if access[-1] == "only" else "off")
+        if levels := _LEVEL.findall(" ".join(words)):
+            self._set(prefix + LEVEL, levels[-1])
 
     def _assign(self, tokens: list[Token]) -> None:
         scope = tokens[0].name if tokens[0].name in ("session", "local") else ""
@@ -201,7 +230,9 @@ class Transaction:
     def _set(self, name: str, value: str | None, is_local: bool = False) -> None:
         before = self._settings.values.get(name, "")
         self._settings.set(name, value)
-        if is_local or name == READ_ONLY:
+        if name == LEVEL and self.isolation.queries and self.is_strict != self.isolation.is_strict:
+            raise SqlError("25001", "the isolation level must be set before any query")
+        if is_local or name in MODES:
             self._hidden = {name: before} | self._hidden
         else:
             self._hidden = {key: old for key, old in self._hidden.items() if key != name}

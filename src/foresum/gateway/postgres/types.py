@@ -129,7 +129,10 @@ def _null_like(example: Argument) -> Parameter:
 
 
 def as_parameter(value: Any) -> Parameter:
+    """A `numeric` that is too long for a decimal keeps its digits, for a cast that has room."""
     (made,) = portable([value]) or []
+    if isinstance(value, Decimal) and isinstance(made, Typed) and made.type == "DOUBLE":
+        return Typed("DOUBLE", f"{value:f}")
     return made
 
 

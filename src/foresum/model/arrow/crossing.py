@@ -99,6 +99,11 @@ def with_variants(rows: pa.Table) -> pa.Table:
     return rows
 
 
+def is_json(field: pa.Field) -> bool:
+    """Of rows that a query gave."""
+    return (field.metadata or {}).get(_EXPORTED) == b"JSON"
+
+
 def needs_note(kind: str) -> bool:
     return bool(_NOTED.search(kind))
 

@@ -80,6 +80,10 @@ class Sent(NamedTuple):
     """The revision that its client read before sending it."""
     series: str = ""
     """The same for all the statements of one Postgres connection."""
+    began: float | None = None
+    """The Unix time of its transaction."""
+    is_isolated: bool = False
+    """Whether its job is to note the versions that it reads."""
 
 
 class Submit(UsersAsk[JobInfo], frozen=True):
@@ -113,6 +117,7 @@ class Evaluate(UsersAsk[pa.Table], frozen=True):
     tables: dict[str, pa.Table]
     open_params: list[Parameter] | None = None
     """If so, nothing is run. The reply has one row, whose columns are `Translation.compared`."""
+    now: float = 0.0
 
 
 class Translation(Struct, frozen=True):

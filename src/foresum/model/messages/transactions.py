@@ -1,8 +1,12 @@
 """What a Postgres connection needs besides jobs: to commit its writes, and to hear of a cancel."""
 
+from msgspec import field
+
 from foresum.model.catalog.access import Step
 from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import Ask, UsersAsk
+
+OF_FILES = "files "
 
 
 class TryStep(UsersAsk[tuple[Step | None, int]], frozen=True):
@@ -28,10 +32,28 @@ class CommitSteps(UsersAsk[None], frozen=True):
     series: str
     since: dict[str, int]
     """By name in lower case, a revision after which no other connection may have written it."""
+    read: dict[str, str] = field(default_factory=dict)
+    """The versions that must still be the newest, if the transaction is isolated."""
+
+
+class GetVersions(UsersAsk[dict[str, str]], frozen=True):
+    """By name in lower case, of the tables that a job has read, or else of all as they now are."""
+
+    job: str = ""
+
+
+def is_of_files(version: str) -> bool:
+    """Whether it is that of a table which no statement writes."""
+    return version.startswith(OF_FILES)
+
+
+def changed(table: str) -> str:
+    why = f"could not serialize access, as {table} has changed since this transaction began"
+    return f"{why}. Send the transaction again"
 
 
 class GetTypes(UsersAsk[dict[str, str]], frozen=True):
-    """Of the columns of a table, as the caller's transaction sees it."""
+    """What an INSERT casts to, by column, as the caller's transaction sees the table."""
 
     table: str
 

@@ -20,7 +20,7 @@ TOKEN = re.compile(
     re.VERBOSE | re.DOTALL,
 )
 STORED = "/* public. */"
-"""Before a name that a Postgres client wrote with its schema, so that it means no CTE."""
+"""In views that releases up to 0.6.0 stored, it stands for the schema before a table's name."""
 SHORT = 2000
 """So many characters are lexed in a few milliseconds at worst, and may be on an event loop."""
 NESTING = re.compile(r"/\*|\*/")
@@ -46,13 +46,13 @@ class Token(NamedTuple):
 
 def statements(text: str) -> list[list[Token]]:
     """Those that are not empty."""
-    runs = groupby(_tokens(text), lambda token: token.text == ";")
+    runs = groupby(tokens_in(text), lambda token: token.text == ";")
     return [list(tokens) for is_end, tokens in runs if not is_end]
 
 
 def first_word(text: str) -> str:
     """In lower case, or empty if it begins with something else. No more of the text is read."""
-    first = next((token for token in _tokens(text) if token.text != ";"), None)
+    first = next((token for token in tokens_in(text) if token.text != ";"), None)
     return first.name if first and first.kind == "word" else ""
 
 
@@ -60,11 +60,16 @@ def spell(tokens: list[Token]) -> str:
     return "".join(token.before + token.text for token in tokens).strip()
 
 
+def beginning(tokens: list[Token], count: int) -> str:
+    """To name a statement in a message. dbt puts a long comment before each."""
+    return spell([token._replace(before=" " * bool(token.before)) for token in tokens[:count]])[:60]
+
+
 def literal(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
 
-def _tokens(text: str) -> Iterator[Token]:
+def tokens_in(text: str) -> Iterator[Token]:
     at = end = 0
     while found := TOKEN.match(text, at):
         at = _end_of_comment(text, at) if found.lastgroup == "comment" else found.end()

@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from foresum.model.errors import QueryError
 from foresum.model.sql.change import Change, Kind, quoted
-from foresum.model.sql.lexing import Token, spell, statements
+from foresum.model.sql.lexing import Token, beginning, spell, statements
 from foresum.model.sql.nesting import with_types
 
 FORMS = {
@@ -30,6 +30,8 @@ _OPENINGS = {*_QUERY_WORDS, "describe", "desc", "show", "summarize"} - {"("}
 _OPENINGS |= {"pivot", "unpivot", "pivot_wider", "pivot_longer"}
 _CLAUSES = {",", "union", "except", "intersect", "order", "limit", "offset", "fetch", "returning"}
 _NO_DIGITS = re.compile(r"(?i)\b(numeric|decimal|dec)\b(?!\s*\()")
+OPEN, OPEN_KIND = "NUMERIC", "OPEN"
+"""The type of a column that Postgres would give any number of places, and its `Entry.kinds`."""
 _MATCHING = re.compile(r"""SELECT 1 (AS \S+ )?(?=FROM )""")
 
 
@@ -73,17 +75,48 @@ def listed_types(change: Change, types: Mapping[str, str]) -> dict[str, str]:
     return {name: types[name] for name in listed}
 
 
-def with_cast_values(query: str, types: Sequence[str]) -> str:
+def assigned_types(types: Mapping[str, str], kinds: Mapping[str, str]) -> dict[str, str]:
+    """What Postgres would cast each column's values to. `kinds` are the table's `Entry.kinds`."""
+    return {name: OPEN if is_open(name, kind, kinds) else kind for name, kind in types.items()}
+
+
+def is_open(column: str, type: str, kinds: Mapping[str, str]) -> bool:
+    """Whether Postgres has it as a `numeric` of any places, or as a float while we do not."""
+    kind = {name.lower(): kind for name, kind in kinds.items()}.get(column.lower())
+    return kind == OPEN_KIND or (kind == "FLOAT" and type not in ("FLOAT", "DOUBLE"))
+
+
+def in_either_dialect(type: str) -> str:
+    return with_types(type, {"FLOAT": "REAL", "BLOB": "BYTEA"})
+
+
+def with_casts(query: str, types: Sequence[str]) -> str:
+    """An INSERT's query with its columns' casts, for a translation to give them their meaning.
+
+    Any further column is kept, and text is not made bytes, so that both are refused later.
+    """
+    if (values := with_cast_values(query, types)) is not None:
+        return values
+    names = [f"c{number}" for number in range(len(types))]
+    items = (
+        name if kind in (OPEN, "BLOB") else f"CAST({name} AS {in_either_dialect(kind)}) AS {name}"
+        for name, kind in zip(names, types, strict=True)
+    )
+    listed = ", ".join(names)
+    return f"SELECT {', '.join(items)}, * EXCLUDE ({listed}) FROM (\n{query}\n) AS given({listed})"
+
+
+def with_cast_values(query: str, types: Sequence[str]) -> str | None:
     """Each of a plain VALUES takes its column's type. Left alone, `'007'` beside 1 would be 7."""
     (tokens,) = statements(query)
-    rows = [_items(row[1:-1]) for row in _items(tokens[1:]) if _is_bracketed(row)]
-    if tokens[0].text.lower() != "values" or len(rows) < len(_items(tokens[1:])):
-        return query
+    while _is_bracketed(tokens) and tokens[2:]:
+        tokens = tokens[1:-1]
+    if tokens[0].text.lower() != "values" or not all(map(_is_bracketed, _listed(tokens[1:]))):
+        return None
+    rows = [_listed(row[1:-1]) for row in _listed(tokens[1:])]
     if any(len(row) != len(types) or not all(row) for row in rows):
         raise wrong_count(len(types))
-    kinds = [
-        with_types(kind, {"FLOAT": "REAL", "BLOB": "BYTEA"}) for kind in types
-    ]  # in either dialect
+    kinds = list(map(in_either_dialect, types))
 
     def cast(item: list[Token], kind: str) -> str:
         is_default = spell(item).lower() == "default"
@@ -113,7 +146,7 @@ class _Text:
         self._tokens, self.rest = tokens, tokens[1:]
 
     def refusal(self) -> QueryError:
-        opening, verb = spell(self._tokens[:3])[:60], self._tokens[0].name
+        opening, verb = beginning(self._tokens, 3), self._tokens[0].name
         return QueryError(f"{opening} is not supported in this form. Write {FORMS[verb]}.")
 
     def takes(self, *words: str) -> bool:
@@ -225,7 +258,8 @@ def _alter(text: _Text) -> tuple[Change, list[Token]]:
 def _insert(text: _Text) -> tuple[Change, list[Token]]:
     text.expects("into")
     change = text.named(Change("insert", "table", ""))
-    is_listed = text.rest[1:] and text.rest[1].text.lower() not in _QUERY_WORDS
+    first, second = ([token.text.lower() for token in text.rest[1:3]] + ["", ""])[:2]
+    is_listed = first not in _QUERY_WORDS or (first == "values" and second != "(")
     columns = text.bracketed() if is_listed else []
     words = [token.text.lower() for token in text.query()]
     is_odd = _place_of("returning", text.rest) < len(words) or " on conflict " in " ".join(words)
@@ -280,6 +314,12 @@ def _items(tokens: list[Token]) -> list[list[Token]]:
         else:
             items[-1].append(token if items[-1] else token._replace(before=""))
     return items
+
+
+def _listed(tokens: list[Token]) -> list[list[Token]]:
+    """DuckDB allows a comma after the last."""
+    *first, last = _items(tokens)
+    return first if first and not last else [*first, last]
 
 
 def _is_bracketed(tokens: list[Token]) -> bool:

@@ -222,7 +222,7 @@ def _bound(
         reads = reads_of(engine, Question.of(job, (e.table for e in by_name.values()), lookups))
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
     facts |= {name: _facts(job, each, reads[name.lower()]) for name, each in by_name.items()}
-    binder = Binder(facts, job.request.time_zone, job.submitted)
+    binder = Binder(facts, job.request.time_zone, job.now)
     return binder.bind(job.request.sql, job.request.params, pivots), reads
 
 

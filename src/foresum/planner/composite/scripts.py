@@ -43,7 +43,7 @@ class Question(NamedTuple):
     @classmethod
     def of(cls, job: Job, tables: Iterable[Table], lookups: dict[str, pa.Table]) -> "Question":
         layouts = {table.name: job.narrow(table.name, table.layout) for table in tables}
-        return cls(job.request, job.submitted, layouts, lookups)
+        return cls(job.request, job.now, layouts, lookups)
 
     def over(self, rows: pa.Table) -> "Question":
         """With these rows as a lookup, in place of its one large table."""

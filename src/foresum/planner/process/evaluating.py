@@ -7,11 +7,13 @@ DuckDB's own views.
 """
 
 import tempfile
+import time
 from pathlib import Path
 from typing import NamedTuple
 
 import pyarrow as pa
 
+from foresum.compiler.binding.binder import stopped_clock
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.sql.digits import require_digits
@@ -50,6 +52,7 @@ def evaluate(
     setup: str,
     tables: dict[str, pa.Table],
     open_params: list[Parameter] | None = None,
+    now: float = 0.0,
 ) -> pa.Table:
     if setup not in _catalogs:
         engine = Engine(MEMORY_MB)
@@ -73,11 +76,12 @@ def evaluate(
         raise QueryError(meant.refusal)
     engine.use_time_zone(zone)
     pieces, size = [], 0
-    for piece in engine.stream(meant.sql, PIECE_ROWS, **tables):
-        require_digits(piece, piece.column_names, meant.limits)
-        pieces.append(piece)
-        if (size := size + piece.nbytes + len(piece)) > ANSWER_BYTES:
-            raise QueryError(f"a query of no table may give {ANSWER_BYTES >> 20} MB at most")
+    with stopped_clock(engine, meant.sql, now or time.time()):
+        for piece in engine.stream(meant.sql, PIECE_ROWS, **tables):
+            require_digits(piece, piece.column_names, meant.limits)
+            pieces.append(piece)
+            if (size := size + piece.nbytes + len(piece)) > ANSWER_BYTES:
+                raise QueryError(f"a query of no table may give {ANSWER_BYTES >> 20} MB at most")
     return pa.concat_tables(pieces).replace_schema_metadata(dict.fromkeys(meant.numerics, ""))
 
 

@@ -9,12 +9,12 @@ journal/bugs/clients/postgres-sql-had-duckdbs-meaning.md says how the forms were
 
 import re
 from collections.abc import Iterator, Mapping, Sequence, Set
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain, filterfalse
 
 import pyarrow as pa
 
-from foresum.engine import Engine
+from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
@@ -37,6 +37,7 @@ from foresum.sql.postgres import (
     times,
     zeros,
 )
+from foresum.sql.postgres.binding import filled, with_stand_ins
 from foresum.sql.postgres.kinds import LISTING, TRACED, kinds_of_columns
 from foresum.sql.postgres.origins import output_name
 from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, with_operands
@@ -65,6 +66,7 @@ _OF_THE_CATALOG = """CAST CONSTANT PARAMETER COLUMN_REF SUBQUERY CASE OPERATOR_C
     min max generate_series regexp_full_match ~~ !~~"""
 """With the catalog's texts, integers and lists of them, no rule for these turns on a type."""
 _NEEDING_TYPES = _TYPED.difference(_OF_THE_CATALOG.split(), COMPARISONS)
+NULL_TYPE, _NULL = '"NULL"', re.compile(r"(?i)\bnull\b")
 _INEXACT = re.compile(r"(?i)dec|num|float|double|real|date$|time|interval|reltuples|current_[dt]")
 
 
@@ -92,7 +94,7 @@ def translate(
         reading.is_table = makes == "table"
         sides = bounds.take_out(reading, is_shown=not makes)
         check(query := reading.query, also)
-        is_renamed = bool(sides) | names.uncover_tables(reading) | names.name_sought_items(reading)
+        is_renamed = bool(sides) | names.has_public(sql) | names.name_sought_items(reading)
         names.name_series(reading)
         is_renamed |= lists.type_steps(reading)
         refusals: list[str] = []
@@ -109,9 +111,7 @@ def translate(
         long = precision.Precision(reading)
         shown, used = list(long.shown(numerics)) * (not makes), long.due()
         doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
-        kinds = (
-            [(n, item, kind.name) for n, item, kind in kinds_of_columns(reading)] if makes else []
-        )
+        kinds = list(kinds_of_columns(reading)) if makes else []
         kinds += texts.bounded_columns(reading) if makes == "table" else ()
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
@@ -124,8 +124,9 @@ def translate(
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
     marks = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
+    meant = unparse(engine, query) if changes or is_renamed else sql
     return Translation(
-        sql=unparse(engine, query) if changes or is_renamed else sql,
+        sql=_with_nulls_as_text(engine, meant, columns, params) if makes == "table" else meant,
         spent=sorted(reading.marks - marks),
         numerics=[item["alias"] for item in numerics],
         limits={(name or output_name(item)).lower(): limit for name, item, limit in shown},
@@ -133,6 +134,23 @@ def translate(
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind for name, item, kind in kinds},
     )
+
+
+def _with_nulls_as_text(
+    engine: Engine, sql: str, columns: Mapping[str, Mapping[str, str]], params: Sequence[Parameter]
+) -> str:
+    """To DuckDB a column of bare nulls has a type of its own, which holds no value."""
+    types = (type for table in columns.values() for type in table.values())
+    if not (_NULL.search(sql) or None in params or NULL_TYPE in types):
+        return sql
+    with suppress(QueryError):  # its submit is to say what is wrong
+        described = engine.describe(
+            with_stand_ins(f"FROM ({filled(engine, sql, params)}\n)", columns)
+        )
+        names = [quote(column.name) for column in described if column.type == NULL_TYPE]
+        if casts := ", ".join(f"CAST({name} AS VARCHAR) AS {name}" for name in names):
+            return f"SELECT * REPLACE ({casts}) FROM (\n{sql}\n)"
+    return sql
 
 
 def _needs_no_types(reading: Reading) -> bool:

@@ -63,11 +63,7 @@ def operand_types(
     constants = list(map(marker.mark, marker.copy(apart), own))
     beside = [parse(engine, "SELECT 1") | {"select_list": constants}] * bool(constants)
     sql = "FROM " + ", ".join(f"({unparse(engine, x)})" for x in (marker.copy(query), *beside))
-    if params:
-        tree = parse(engine, sql)
-        used = {node.get("identifier") for node in walk(tree)}
-        sql = fill(sql, tree, {str(n): x for n, x in enumerate(params, 1) if str(n) in used})
-    text = with_stand_ins(sql, columns).encode()
+    text = with_stand_ins(filled(engine, sql, params), columns).encode()
     places = {found.end() - 1: int(found[1]) for found in _NUMBERED.finditer(text)}
     text = _NUMBERED.sub(lambda found: b"'".rjust(len(found[0])), text)
     with _standing_in(engine, given):
@@ -80,6 +76,15 @@ def operand_types(
     types = {x: kind for x, is_cast, kind in found if is_cast == (x in quoted)}
     _share_among_twins(operands, around, types)
     return types
+
+
+def filled(engine: Engine, sql: str, params: Sequence[Parameter]) -> str:
+    """With those of the parameters that it still has."""
+    if not params:
+        return sql
+    tree = parse(engine, sql)
+    used = {node.get("identifier") for node in walk(tree)}
+    return fill(sql, tree, {str(n): x for n, x in enumerate(params, 1) if str(n) in used})
 
 
 def with_stand_ins(sql: str, columns: Mapping[str, Mapping[str, str]]) -> str:

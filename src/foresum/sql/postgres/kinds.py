@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 
 from foresum.model.sql.types import INTEGERS
+from foresum.model.sql.writing import OPEN_KIND
 from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.reading import FLOATS, Reading, form_of, operands
 from foresum.sql.syntax.parse import Node, table_key
@@ -108,12 +109,34 @@ def holds_numerics(reading: Reading, array: Node) -> bool:
     return max(kinds) == Kind.NUMERIC
 
 
-def kinds_of_columns(reading: Reading) -> Iterator[tuple[str, Source, Kind]]:
+def kinds_of_columns(reading: Reading) -> Iterator[tuple[str, Source, str]]:
     """Of the query's own, each that is known to be a number, with its name if any and its item."""
     for name, sources in reading.origins.columns(reading.query):
         kind = max((kind_of(reading, source) for source in sources), default=Kind.OTHER)
-        if Kind.UNTYPED < kind < Kind.OTHER:
-            yield name, sources[0], kind
+        if kind == Kind.NUMERIC and reading.is_table and not _stated(reading, sources):
+            yield name, sources[0], OPEN_KIND
+        elif Kind.UNTYPED < kind < Kind.OTHER:
+            yield name, sources[0], kind.name
+
+
+def _stated(reading: Reading, numbers: Sequence[Source]) -> str:
+    """The digits that Postgres has on record for a choice among these, if all have the same."""
+    stated = {_stated_for(reading, number) for number in numbers}
+    return stated.pop() if len(stated) == 1 else ""
+
+
+def _stated_for(reading: Reading, number: Source) -> str:
+    if isinstance(number, Stored):
+        if view := reading.view(number.table):
+            return _stated(view, named(view.origins.columns(view.query), number.column) or ())
+        type = reading.type_of(number)
+        return type if type.startswith("DECIMAL") and _noted(reading, number) != OPEN_KIND else ""
+    if (form := form_of(number)) == "CAST" and _target(number) == "DECIMAL":
+        digits = [str(reading.whole(each)) for each in number["type_expr"]["children"]]
+        return f"DECIMAL({','.join([*digits, '0'][:2])})" if digits else ""
+    if form in ("CASE", "OPERATOR_COALESCE", "greatest", "least", "nullif"):
+        return _stated(reading, operands(number)[: 1 if form == "nullif" else None])
+    return _stated(reading, reading.origins.sources(number))
 
 
 def may_be_inexact(reading: Reading, node: Source) -> bool:
@@ -153,8 +176,12 @@ def _of_stored(reading: Reading, column: Stored, type: str) -> Kind:
 
 
 def _as_made(reading: Reading, column: Stored) -> Kind:
-    kind = reading.made.get(column.table, {}).get(table_key(column.column), "")
-    return Kind.__members__.get(kind, Kind.UNTYPED)
+    kind = _noted(reading, column)
+    return Kind.NUMERIC if kind == OPEN_KIND else Kind.__members__.get(kind, Kind.UNTYPED)
+
+
+def _noted(reading: Reading, column: Stored) -> str:
+    return reading.made.get(column.table, {}).get(table_key(column.column), "")
 
 
 def _target(node: Node) -> str:

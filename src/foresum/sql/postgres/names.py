@@ -5,18 +5,27 @@ To Postgres the item `bid::int` is called `bid`, and `"K"` is another name than 
 
 import re
 from collections.abc import Iterator
+from itertools import pairwise
 
 from foresum.engine import quote
-from foresum.model.sql.lexing import STORED
+from foresum.model.sql.lexing import STORED, tokens_in
+from foresum.model.sql.writing import PUBLIC
 from foresum.sql.postgres.binding import loose_shape
 from foresum.sql.postgres.functions import SHARED
 from foresum.sql.postgres.origins import leaf_name, output_name, spelled
 from foresum.sql.postgres.reading import Reading, Rule, form_of
 from foresum.sql.syntax.drafting import leaves, outermost
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, is_table, place, position, table_key, walk
+from foresum.sql.syntax.parse import (
+    Node,
+    is_table,
+    may_name_public,
+    place,
+    position,
+    table_key,
+    walk,
+)
 
-_OWN = "{} (with)"
 _PADDED = {"LEFT": ["right"], "RIGHT": ["left"], "FULL": ["left", "right"]}
 
 
@@ -122,20 +131,10 @@ def _is_plain(star: Node) -> bool:
     return not any(map(star.get, (*extras, "qualified_exclude_list")))
 
 
-def uncover_tables(reading: Reading) -> bool:
-    """Rename each CTE that hides a table which is written with its schema. False if none does."""
-    nodes = list(walk(reading.query))
-    reads = [(x, reading.origins.cte(x)[0]) for x in nodes if is_table(x)]
-    hiding = {id(body) for table, body in reads if body and reading.follows(table, STORED)}
-    for table, body in reads:
-        if id(body) in hiding and not reading.follows(table, STORED):
-            name = _OWN.format(written := table["table_name"])
-            table |= {"table_name": name, "qualified_name": {"path": [name]}}
-            table["alias"] = table["alias"] or written
-    for entry in (entry for node in nodes for entry in node.get("cte_map", {}).get("map", ())):
-        if id(entry["value"]["query_node"]) in hiding:
-            entry["key"] = _OWN.format(entry["key"])
-    return bool(hiding)
+def has_public(sql: str) -> bool:
+    """Whether `parse` has had that schema to resolve."""
+    pairs = pairwise(tokens_in(sql) if may_name_public(sql) else ())
+    return any((a.name.lower(), b.text) == (PUBLIC, ".") or STORED in b.before for a, b in pairs)
 
 
 def other_cases(reading: Reading) -> Iterator[tuple[Node, Node]]:

@@ -32,16 +32,17 @@ from foresum.sql.syntax.parse import Node, place, walk
 DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
 """DuckDB's bare DECIMAL has the first two. A product of such decimals overflows at 18 digits."""
 LEAST_PLACES = 12
+FEW_PLACES = 8
 LAST_BITS = 2.0**-51
-_SIX_DIGITS = "printf('%.5e', _0)"
-"""Postgres keeps so many of a `real` that it casts to `numeric`."""
+_SIX_DIGITS, _FIFTEEN_DIGITS = "printf('%.5e', _0)", "printf('%.14e', _0)"
+"""Postgres keeps so many of a `real` and a `float8` that it casts to `numeric`."""
 _UNLESS_TINY = f"""CASE WHEN abs(round(TRY_CAST(_0 AS DOUBLE), {DIGITS}) - TRY_CAST(_0 AS DOUBLE))
     > abs(TRY_CAST(_0 AS DOUBLE)) / 1e12 THEN _0 || ' has too many places. Cast it to float8'
     ELSE _0 END"""
 """A text whose first twelve digits would not survive fails its cast."""
-_FIGURES = r"trim(regexp_replace(CAST({} AS VARCHAR), '[eE].*|\D', '', 'g'), '0')".format
-_UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({_FIGURES("_0")}) > 17
-    AND {_FIGURES("_0")} <> {_FIGURES(f"TRY_CAST(_0 AS DECIMAL({MOST_DIGITS}, {DIGITS}))")}
+figures_of = r"trim(regexp_replace(CAST({} AS VARCHAR), '[eE].*|\D', '', 'g'), '0')".format
+_UNLESS_LONG = f"""CASE WHEN length(_0) > {DIGITS} AND length({figures_of("_0")}) > 17
+    AND {figures_of("_0")} <> {figures_of(f"TRY_CAST(_0 AS DECIMAL({MOST_DIGITS}, {DIGITS}))")}
     THEN _0 || ' has too many places. State them, or cast it to float8' ELSE {_UNLESS_TINY} END"""
 """So does one that would lose any digit, unless a float may have been printed so."""
 _MOST_TESTED = 20
@@ -197,13 +198,41 @@ def _cast(reading: Reading, node: Node) -> Node | None:
             return _bare_cast(reading, node)
         case "DECIMAL", _ if reading.type_of(child) == "FLOAT":
             return node | {"child": reading.write(_SIX_DIGITS, child)}
-        case "DECIMAL", [_, *scale] if is_in_double(reading, child):
-            places = next(map(reading.whole, scale), 0) or 0
-            return node | {"child": reading.write(_nudged("round", places), child)}
-        case name, _ if re.fullmatch(r"(SMALL|BIG)?INT(EGER|[248])?", name):
+        case "DECIMAL", [_, *scale]:
+            return _to_places(reading, node, next(map(reading.whole, scale), 0) or 0)
+        case name, _ if re.fullmatch(r"U?(TINY|SMALL|BIG|HUGE)?INT(EGER|[248])?", name):
+            if text := _written_long(reading, child):
+                return node | {"child": reading.write(f"'{text}'")}
             if whole := made_whole(reading, child):
                 return node | {"child": whole}
     return None
+
+
+def _to_places(reading: Reading, cast: Node, places: int) -> Node | None:
+    """Past its 15th digit, DuckDB would show a DOUBLE's binary fraction.
+
+    A value that may be estimated is cast by its text only if it has so many places.
+    """
+    if text := _written_long(reading, child := cast["child"]):
+        return cast | {"child": reading.write(f"'{text}'")}
+    if not is_in_double(reading, child):
+        return None
+    nudged = _nudged("round", places)
+    if not reading.is_table and places <= FEW_PLACES:
+        return cast | {"child": reading.write(nudged, child)}
+    text = _FIFTEEN_DIGITS
+    if kind_of(reading, child) != Kind.FLOAT:
+        text = f"CASE WHEN abs(_0) < 1e14 THEN {text} ELSE CAST(_0 AS VARCHAR) END"
+    return cast | {"child": reading.write(text, child)}
+
+
+def _written_long(reading: Reading, number: Node) -> str | None:
+    """A `numeric` constant in full, if DuckDB would take it for a float."""
+    if reading.is_quoted(number) or not isinstance(text := _constant(reading, number), str):
+        return None
+    is_long = "e" in text.lower() or len(text) > MOST_DIGITS
+    values = (x for x in _numbers(text) if is_long and x.is_finite() and abs(x.adjusted()) < 400)
+    return next((f"{value:f}" for value in values), None)
 
 
 def made_whole(reading: Reading, number: Node) -> Node | None:

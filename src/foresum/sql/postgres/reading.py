@@ -196,9 +196,6 @@ class Reading:
         start, length = node["query_location"], node["query_location_length"]
         return self._text[start : start + length].decode(errors="replace").lower() if length else ""
 
-    def follows(self, node: Node, text: str) -> bool:
-        return self._text[: node["query_location"]].endswith(text.encode())
-
     def value(self, node: Node) -> Parameter:
         """Of a literal or a parameter, also if it is cast to text or an integer. Otherwise None."""
         if node["class"] == "CAST" and not node["type_expr"]["children"]:

@@ -7,17 +7,18 @@ Parsing binds nothing and opens no file. A node is a dict, whose `class` (for an
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from hashlib import sha256
 from itertools import takewhile
 from string import ascii_lowercase, ascii_uppercase
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from foresum.engine import Engine, literal
 from foresum.model.catalog.schemas import is_reserved
-from foresum.model.sql.writing import DATABASE
+from foresum.model.sql.lexing import STORED
+from foresum.model.sql.writing import DATABASE, PUBLIC
 from foresum.sql.syntax.functions import AGGREGATES
 from foresum.sql.syntax.mistake import Mistake, unsupported
 
@@ -28,7 +29,8 @@ _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
 MOST_KEPT_TEXT = 1 << 20
 _serialized: dict[str, str] = {}
 """The last query's tree, as JSON. It is named, bound, and then searched for what it reads."""
-_HAS_SCHEMA = re.compile(r'"schema_name":"[^"]')
+_HAS_SCHEMA = re.compile(rf'"schema_name":"[^"]|"column_names":\["(?i:{PUBLIC}|{DATABASE})",')
+_PUBLIC = re.compile(rf'(?i)\b{PUBLIC}"?\s*\.')
 _GROUPING = "GROUPING_FUNCTION"
 _CLAUSES = ("DISTINCT", "ORDER", "LIMIT")
 OTHER_STATEMENTS = (
@@ -55,33 +57,90 @@ def parse(engine: Engine, sql: str) -> Node:
     if len(tree["statements"]) != 1:
         raise Mistake(f"Expected one statement, but found {len(tree['statements'])}.")
     query: Node = tree["statements"][0]["node"]
-    if _HAS_SCHEMA.search(text):
-        _join_names(query)
+    if _HAS_SCHEMA.search(text) or STORED in sql:
+        _join_names(query, sql.encode())
     return query
 
 
-def _join_names(query: Node) -> None:
+def may_name_public(sql: str) -> bool:
+    """If so, DuckDB can read only the text that its tree gives."""
+    return bool(_PUBLIC.search(sql))
+
+
+class _Scope(NamedTuple):
+    """What a name may mean at some place."""
+
+    levels: tuple[list[Node], ...] = ()
+    """The tables and subqueries of each FROM, from the nearest on."""
+    ctes: Mapping[str, Node] = {}
+
+
+def _scoped(node: Node, scope: _Scope) -> Iterator[tuple[Node, _Scope]]:
+    """Each table and column."""
+    if is_table(node) or "column_names" in node:
+        yield node, scope
+    for entry in node["cte_map"]["map"] if "cte_map" in node else ():
+        yield from _scoped(entry, scope)
+        scope = scope._replace(ctes={**scope.ctes, table_key(entry["key"]): entry})
+    if "from_table" in node:
+        scope = scope._replace(levels=(list(_sources(node["from_table"])), *scope.levels))
+    elif "sample" in node and "alias" in node and scope.levels:  # it is unknown within itself
+        others = [source for source in scope.levels[0] if source is not node]
+        scope = scope._replace(levels=(others, *scope.levels[1:]))
+    for child in children({key: value for key, value in node.items() if key != "cte_map"}):
+        yield from _scoped(child, scope)
+
+
+def _sources(source: Node) -> Iterator[Node]:
+    if source["type"] == "JOIN":
+        yield from (*_sources(source["left"]), *_sources(source["right"]))
+    yield source
+
+
+def _join_names(query: Node, text: bytes) -> None:
     """A table in a schema gets the one name that it is stored under, and its own as its alias."""
-    nodes, joined = list(walk(query)), dict[tuple[str, ...], str]()
-    for table in filter(is_table, nodes):
-        *above, name = path = table["qualified_name"]["path"]
+    found, paths = list(_scoped(query, _Scope())), dict[int, list[str]]()
+    uses, hidden = defaultdict[int, list[Node]](list), set[str]()
+    for table, scope in (each for each in found if is_table(each[0])):
+        *above, name = table["qualified_name"]["path"]
+        if text.endswith(STORED.encode(), 0, min(table["query_location"], len(text))):
+            above = [PUBLIC]
+        cte, schema = scope.ctes.get(table_key(name)), table_key((above or [PUBLIC])[-1])
         is_placed = [table_key(each) for each in above[:-1]] in ([], [DATABASE])
-        if above and is_placed and not is_reserved(above[-1]):
-            if not table["alias"]:
-                joined[tuple(map(table_key, path[-2:]))] = table["alias"] = name
-            whole = f"{above[-1]}.{name}"
-            table |= {"table_name": whole, "qualified_name": {"path": [whole]}}
-            table |= {"schema_name": "", "catalog_name": ""}
-    shown = defaultdict[str, set[str]](set)
-    for source in (node for node in nodes if "sample" in node and "alias" in node):
-        own = source.get("table_name", "")
-        shown[table_key(source["alias"] or own)].add(table_key(own))
-    for column in (node for node in nodes if len(node.get("column_names", ())) > 2):
-        names = column["column_names"][table_key(column["column_names"][0]) == DATABASE :]
-        if (own := joined.get(tuple(map(table_key, names[:2])))) and names[2:]:
-            if len(shown[table_key(own)]) > 1:
-                raise Mistake(f"Several tables are named {own}. Give each an alias.", place(column))
+        if cte and not above:
+            uses[id(cte)].append(table)
+        elif is_placed and (schema == PUBLIC or not is_reserved(schema)):
+            paths[id(table)] = [] if table["alias"] else [schema, table_key(name)]
+            _rename(table, name if schema == PUBLIC else f"{above[-1]}.{name}")
+            hidden |= {table_key(name)} if cte and schema == PUBLIC else set()
+    for column, scope in (each for each in found if len(each[0].get("column_names", ())) > 2):
+        _drop_schema(column, scope, paths)
+    ctes = (x for node in walk(query) if "cte_map" in node for x in node["cte_map"]["map"])
+    for cte in [cte for cte in ctes if table_key(cte["key"]) in hidden] if hidden else ():
+        cte["key"] = f"{cte['key']} (with)"
+        for table in uses[id(cte)]:
+            _rename(table, cte["key"])
+
+
+def _rename(table: Node, name: str) -> None:
+    if name != table["table_name"]:
+        table["alias"] = table["alias"] or table["table_name"]
+    table |= {"table_name": name, "qualified_name": {"path": [name]}}
+    table |= {"schema_name": "", "catalog_name": ""}
+
+
+def _drop_schema(column: Node, scope: _Scope, paths: Mapping[int, list[str]]) -> None:
+    """If it begins with those of a table. It must then still mean that one."""
+    names = column["column_names"][table_key(column["column_names"][0]) == DATABASE :]
+    path, alike = list(map(table_key, names[:2])), list[Node]()
+    for level in scope.levels if names[2:] else ():
+        alike += (x for x in level if table_key(x["alias"] or x.get("table_name", "")) == path[1])
+        if any(paths.get(id(source)) == path for source in level):
+            if alike[1:]:
+                why = f"Several tables are named {names[1]}. Give each an alias."
+                raise Mistake(why, place(column))
             column["column_names"] = names[1:]
+            return
 
 
 def unparse(engine: Engine, query: Node) -> str:

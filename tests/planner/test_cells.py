@@ -34,7 +34,7 @@ from simulation.counting import Counting, Query
 from simulation.network import End
 from simulation.planners import PlannerNode
 from simulation.scale import placed_shards
-from simulation.workers import Machine
+from simulation.workers import Machine, Runner
 from simulation.world import World
 
 KEYS = 40_000
@@ -152,6 +152,25 @@ def test_the_other_holders_stand_in_for_a_member_that_does_not_read_its_shards(p
     cluster.machines[name].lost_shards.update(range(128 * (fault == "damaged")))
     last = cluster.finish("scan")
     assert last.shards and last.elapsed < 4 * calm.elapsed and 0 < cluster.node.told["Assign"] <= 8
+
+
+@pytest.mark.parametrize("jobs", [1, 12])
+@pytest.mark.parametrize("shards", [0, 128])
+def test_a_cell_whose_members_are_all_stuck_costs_only_time(pool, monkeypatch, shards, jobs):
+    cluster, perform = pool(shards=shards), Runner._perform
+    stuck = {rider.name for rider in cluster.cells[0].riders}
+    for shard, holders in enumerate(cluster.load.synopsis.shards.holders if shards else ()):
+        if stuck.issuperset(holders):
+            stuck.remove(holders[shard % 2])
+
+    def perform_slowly(runner, step):
+        seconds, result = perform(runner, step)
+        return seconds + 1e6 * (runner._node.name in stuck), result
+
+    monkeypatch.setattr(Runner, "_perform", perform_slowly)
+    asked = [cluster.submit(Request("scan", seed=n), f"user{n}") for n in range(jobs)]
+    cluster.settle(300)
+    assert all(job.progress.state == "exact" for job in asked)
 
 
 def test_a_job_with_a_budget_is_assigned_to_single_workers(pool):

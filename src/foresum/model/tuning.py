@@ -249,6 +249,9 @@ class CellTuning(Section, frozen=True):
     """A planner gives up at most this share of the relays for silence in so long, or two."""
     review_gap: float = 0.1
     """Between a planner's looks at the relays."""
+    stuck: float = 8.0
+    """A cell's work is late once it has been quiet for so much longer than it should take. Until
+    then its members are judged by each other, which fails if most of them are stuck."""
 
     @property
     def least_pool(self) -> int:

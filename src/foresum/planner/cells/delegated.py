@@ -246,9 +246,10 @@ class DelegatedRead:
 class DelegatedShards(TaskSet):
     """A split is one shard, which only the member that was given it may read.
 
-    It reports once, unless a member is late: then at once with the rest, so that the planner can
-    turn to the other holders. A last `Failed` lists the shards that members could not read. Those
-    of a member that has fallen behind a crowd are `Released` meanwhile.
+    It reports once, unless a member is late: then at once with the rest, even if that is nothing,
+    so that the planner can turn to the other holders. It reports again at growing gaps, as those
+    may be stuck too. A last `Failed` lists the shards that members could not read. Those of a
+    member that has fallen behind a crowd are `Released` meanwhile.
     """
 
     def __init__(self, site: Site, order: Assign, delegation: Delegation) -> None:
@@ -258,12 +259,16 @@ class DelegatedShards(TaskSet):
         self._pending: list[Partial] = []
         self._digests: list[Run] = []
         self._tree: MergeTree | None = None
-        self._began, self._late_at, self.is_over = site.clock(), inf, False
+        self._began, self.is_over = site.clock(), False
+        self._stuck = site.dispatcher.tuning.cells.stuck
         self._move_at, self._observed = inf, dict[Machine, float]()
         usable = self.machines(self._began)
         for name, share in delegation.shares.items():
             if name in usable:
                 self._ask(usable[name], share, delegation.files.get(name, []))
+        self._late_at = (
+            self._began + self._stuck + max(map(self._allowance, self._running()), default=0)
+        )
         self._half, last = len(self.attempts) // 2, site.dispatcher.tuning.planner.moved_share
         self._movable = max(1.0, last * len(self.attempts)) if delegation.may_move else -1.0
 
@@ -276,7 +281,8 @@ class DelegatedShards(TaskSet):
         self._digests += outcome.digests
         self._compare(self.dispatcher.machines[worker], len(splits), outcome.seconds)
         if len(self.attempts) <= self._half:
-            self._late_at, self._half = now + (now - self._began) + HEDGE_SLACK, -1
+            self._late_at = min(self._late_at, now + (now - self._began) + HEDGE_SLACK)
+            self._half = -1
         if len(self.attempts) <= self._movable and self.dispatcher.is_urgent:
             self._move_at, self._movable = now + self.dispatcher.tuning.planner.move_patience, -1
 
@@ -315,9 +321,15 @@ class DelegatedShards(TaskSet):
             for attempt in self.attempts.values():
                 self.dispatcher.recall(attempt.number, len(attempt.left), spares_begun=True)
         if now >= self._late_at or not self.attempts:
-            parts, self._pending, self._late_at = self._pending, [], inf
+            parts, self._pending = self._pending, []
+            self._late_at = now + max(self._stuck, now - self._began)
             self._tree = self._site.merge_runs(parts, self._task.inline_rows, self._deliver)
         return min(self._late_at, self._move_at)
+
+    def _allowance(self, attempt: Attempt) -> float:
+        member = attempt.machine
+        own = len(attempt.left) * self._task.work / member.speed
+        return self.speculation.allowance(self.dispatcher.wait(member, "sweep", self._began) + own)
 
     def _compare(self, member: Machine, shards: int, seconds: float) -> None:
         """Learn the members' speeds, unless a crowd's messages take their time."""
@@ -348,6 +360,8 @@ class DelegatedShards(TaskSet):
         if self.is_over and self._unreported:
             why, lacking = f"{len(self._unreported)} shards were not read", map(str, self._lacking)
             report(partial(Failed, "missing", why, missing=list(lacking), number=self._number))
+        elif self.attempts and not units:
+            report(partial(ShardsCounted, [], [], [], number=self._number))
 
 
 def _is_merging(tree: MergeTree | None) -> bool:

@@ -281,10 +281,10 @@ class Scans(ScanPlacer):
     def _due(self, attempt: Attempt) -> float:
         """A ready job's task is stolen from until it has begun, and only then can be late. On a
         busy pool no machine runs dry to steal, so an urgent task is also late if it stays quiet.
-        A cell looks after its own members."""
+        A cell looks after its own members, unless all are stuck."""
         task = self.tasks[attempt.number]
         if isinstance(task.machine, Cell):
-            return inf
+            return task.heard + (task.due - task.began) + self.dispatcher.tuning.cells.stuck
         if task.reporting.lane == "early":
             return task.due
         due = task.due if task.is_begun else inf

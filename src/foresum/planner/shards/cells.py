@@ -177,13 +177,15 @@ class CellShardReads(ShardReads):
     def _speculate(self, late: list[Attempt], now: float) -> None:
         """What is left of a cell's read goes to many holders, so a check helps only a few cells.
 
-        In a crowd most members are late, and duplicates would only lengthen every queue.
+        In a crowd most members are late, and duplicates would only lengthen every queue. But jobs
+        that wait for a stuck cell are a crowd too.
         """
         cells = sorted((a for a in late if isinstance(a.machine, Cell)), key=self._due)
         others = [attempt for attempt in late if not isinstance(attempt.machine, Cell)]
         if cells and self.dispatcher.pool.is_crowded:
             owed = sum(len(a.left) for a in self.attempts.values() if isinstance(a.machine, Cell))
-            cells = cells if owed <= self._tuning.crowd_hedged_share * len(self._members) else []
+            if owed > self._tuning.crowd_hedged_share * len(self._members):
+                cells = [a for a in cells if now > a.due + self.dispatcher.tuning.cells.stuck]
         super()._speculate(cells[:CELLS_HELPED] + others, now)
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:

@@ -91,6 +91,17 @@ def test_an_estimate_is_verified_after_its_samples_have_been_handed_over(ad_log)
         assert job.verify() == []
 
 
+def test_an_estimate_is_verified_from_the_files_once_its_samples_have_gone(ad_log):
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        table = db.add_table("events", ad_log, seed=1, rollups=False).wait()
+        job = db.submit(SPEND, error=0.5, stop_when_ready=True)
+        assert job.wait_ready().chunks.sampled
+        table.drop()
+        cluster.nodes[-1].kill()
+        cluster.add_worker()
+        assert job.verify() == []
+
+
 def test_a_recount_cannot_name_a_file_outside_the_job(db, shared_cluster, tmp_path):
     job = db.submit(SPEND)
     task = Scan([Chunk(0, str(tmp_path / "other.parquet"), "", 1)], 0, 0)

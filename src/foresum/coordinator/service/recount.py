@@ -8,6 +8,7 @@ name, so a caller can reach no other file.
 
 import asyncio
 import random
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -28,13 +29,22 @@ from foresum.model.errors import ChunkError, Denied, NotFound, QueryError, Unava
 from foresum.model.job import Job, Pin
 from foresum.model.messages.api import Compiled
 from foresum.model.messages.service import GetPlan, RunRecount, Stowed
-from foresum.model.messages.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
+from foresum.model.messages.tasks import (
+    KeyProbe,
+    KeyRead,
+    PointerRead,
+    Read,
+    Recount,
+    Repeatable,
+    ShardRecount,
+)
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
-from foresum.model.synopses.shards import Sharding
 from foresum.model.synopses.synopsis import Pack, Synopsis
-from foresum.model.table import Table
+from foresum.model.table import Chunk, Table
 from foresum.sql.expressions.expression import column
+from foresum.synopses.redrawing import GONE, Redraw
+from foresum.synopses.rollups.spans import merged_part
 from foresum.tables import ON_WORKERS
 from foresum.tables.parquet.unproved import as_proved
 from foresum.tables.replicas import relocated
@@ -42,13 +52,13 @@ from foresum.wire import WHILE_ALIVE
 
 NO_HOLDER = "no worker that holds what the snapshot lists is connected"
 LOOK_SECONDS = 1.0
+DRAWN_AT_ONCE = 8
 
 
 class Inputs(NamedTuple):
     compiled: Compiled
     table: Table
-    packs: list[Pack] = []  # noqa: RUF012
-    sharding: Sharding | None = None
+    synopsis: Synopsis | None = None
 
 
 class RecountAnswers:
@@ -78,18 +88,47 @@ class RecountAnswers:
             return bytes(table_to_bytes(await self._rerun(job, ask.task)))
         if (plan := inputs.compiled.plan) is None:
             raise QueryError("bad request: name one of the job's stages")
-        task, live = _checked(ask.task, plan, inputs), self._workers.live
-        if job.table:
-            task = await self._relocated(task, await self._newest(job.pins[0]))
+        task = _checked(ask.task, plan, inputs)
+        newest = await self._newest(job.pins[0]) if job.table else None
+        task, live = await self._relocated(task, newest) if newest else task, self._workers.live
         items = task.packs if isinstance(task, Read) else task.chunks
+        peers = {n: live[n].hello.address for item in items for n in item.holders if n in live}
+        order = Recount(plan, inputs.table.layout, job.lookups, task, peers)
+        if not (newest and isinstance(task, Read) and len(task.packs) == 1):
+            return await self._at_holder(order, items)
+        with suppress(NotFound, Unavailable):
+            return await self._at_holder(order, items)
+        return await self._at_holder(await self._redrawn(order, task, inputs, newest), [])
+
+    async def _redrawn(self, order: Recount, task: Read, inputs: Inputs, newest: Pin) -> Recount:
+        """With its pack's rows from the files. Pointers go by each row's place in the pack."""
+        (pack,), table, synopsis = task.packs, inputs.table, inputs.synopsis
+        own = [table.by_id[id] for id in pack.chunks & table.everything]
+        is_whole = len(own) == len(pack.chunks)
+        if not (synopsis and own) or (isinstance(task, PointerRead) and not is_whole):
+            raise NotFound(GONE)
+        merged = {merged_part(name): view for name, view in synopsis.views.items()}
+        view = (synopsis.views | merged).get(pack.part)
+        chunks = relocated(own, await self._blobs.versions.load(newest.table, Table))
+        drawn, bare = list[bytes](), replace(pack, chunks=ChunkSet(), holders=())
+        for start in range(0, len(chunks), DRAWN_AT_ONCE):
+            drawn += await asyncio.gather(
+                *(
+                    self._at_holder(Redraw(table.layout, each, bare, synopsis.recipe, view), [each])
+                    for each in chunks[start : start + DRAWN_AT_ONCE]
+                )
+            )
+        return replace(order, redrawn=drawn, view=view)
+
+    async def _at_holder(self, order: Recount | Redraw, items: Sequence[Pack | Chunk]) -> bytes:
+        """Has a worker that holds all the items carry it out."""
+        live = self._workers.live
         able = set(live).intersection(*(item.holders for item in items if item.holders))
         if not able:
             raise Unavailable(NO_HOLDER)
-        peers = {n: live[n].hello.address for item in items for n in item.holders if n in live}
         workers = [live[name] for name in able]
         workers.sort(key=lambda worker: random.expovariate(worker.hello.machine.cpu))
-        order = Recount(plan, inputs.table.layout, job.lookups, task, peers)
-        *others, last = workers[: max(1, len(peers))]
+        *others, last = workers if any(item.holders for item in items) else workers[:1]
         for worker in others:
             with suppress(ChunkError):  # its copy may have gone since the job ran
                 return await worker.link.call(order, bytes, WHILE_ALIVE)
@@ -156,15 +195,17 @@ def _checked(body: bytes, plan: Plan, inputs: Inputs) -> Repeatable:
             groups.validate(full=True)
     except (msgspec.DecodeError, pa.ArrowException, OSError) as error:
         raise QueryError(f"bad request: {error}") from error
+    synopsis = inputs.synopsis
     if isinstance(task, Read):
         plain = {"1", *(column("t", name).sql for name in plan.columns)}
         has_sql = task.clues or not plain.issuperset(task.controls)
-        is_own = not has_sql and all(pack in inputs.packs for pack in task.packs)
+        is_own = not has_sql and all(synopsis and pack in synopsis.packs for pack in task.packs)
     else:
         is_own = all(inputs.table.by_id.get(chunk.id) == chunk for chunk in task.chunks)
     if isinstance(task, ShardRecount):
         shards = ChunkSet().union(ChunkSet(), *task.batches)
-        is_own &= task.sharding == inputs.sharding and len(task.batches) <= len(shards)
+        sharding = synopsis.shards.sharding if synopsis and synopsis.shards else None
+        is_own &= task.sharding == sharding and len(task.batches) <= len(shards)
         is_own = is_own and shards <= ChunkSet(range(task.sharding.count))
     if not is_own:
         raise Denied("a recount may name only the job's own chunks and samples, and no SQL")
@@ -179,6 +220,5 @@ async def _inputs(blobs: Blobs, planners: Planners, encoded: bytes) -> Inputs:
     with suppress(NotFound):  # its plan does not need a synopsis that is lost
         if job.synopsis:
             synopsis = await blobs.versions.load(job.synopsis, Synopsis)
-            sharding = synopsis.shards.sharding if synopsis.shards else None
-            return Inputs(compiled, as_proved(table, synopsis)[0], synopsis.packs, sharding)
+            return Inputs(compiled, as_proved(table, synopsis)[0], synopsis)
     return Inputs(compiled, as_proved(table, None)[0])

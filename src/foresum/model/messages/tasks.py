@@ -22,7 +22,7 @@ from foresum.model.snapshot import Page, Run
 from foresum.model.synopses.excerpt import Hashing
 from foresum.model.synopses.rollup import Derivation, Rollup
 from foresum.model.synopses.shards import Sharding
-from foresum.model.synopses.synopsis import Pack
+from foresum.model.synopses.synopsis import Pack, View
 from foresum.model.table import Chunk, Column, Layout
 
 Lane = Literal["early", "sweep"]
@@ -437,6 +437,10 @@ class Recount(Struct, frozen=True):
     """Blob ids, by relation name."""
     task: Repeatable
     peers: dict[str, str]
+    redrawn: list[bytes] | None = None
+    """If its one pack is no longer stored, each chunk's rows of it. See `synopses.redrawing`."""
+    view: View | None = None
+    """That pack's."""
 
 
 class CellWaits(Struct, frozen=True):

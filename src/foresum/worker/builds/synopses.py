@@ -28,7 +28,7 @@ from foresum.model.synopses.synopsis import Pack, View
 from foresum.model.table import Layout
 from foresum.pieces.fetching import FETCHED_BYTES, Caller, Wanted
 from foresum.scan.source import ChunkSource
-from foresum.synopses import bundles, kinds
+from foresum.synopses import bundles, kinds, redrawing
 from foresum.synopses.reading import DRAWN, Kept, draw_chunk, read_chunk, stored_bytes
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.draw import Trial, profile, profiles, try_out
@@ -68,6 +68,7 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.ExpectSamples: builds.expect_samples,
         calls.TryOut: builder.try_out,
         calls.Draw: builder.draw,
+        redrawing.Redraw: builder.redraw,
         calls.ChooseViews: builds.pressing(builder.choose_views),
         calls.WritePack: builds.pressing(builder.write_pack),
         calls.MergePacks: builds.pressing(builder.merge_packs),
@@ -205,6 +206,10 @@ class _Builder:
             path = self._staging.candidates(call.build, call.chunk.id)
             return await self._run(function, call, path, reads=0)
         return await self._run(function, call, None, reads=call.chunk.size)
+
+    async def redraw(self, _: Link, call: redrawing.Redraw) -> bytes:
+        host = self._host
+        return await host.background(redrawing.rows_of, host.source, call, reads=call.chunk.size)
 
     async def choose_views(self, _: Link, call: calls.ChooseViews) -> list[View]:
         host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)

@@ -12,6 +12,7 @@ import foresum
 from foresum import native
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import Oracle
+from foresum.planner.compute.faults import FAILED
 
 AD_LOG = AdLog(chunks=24, rows=20_000)
 LONGEST = [
@@ -64,6 +65,27 @@ def _outlive_dead_tasks() -> Iterator[None]:
 
     with patch("foresum.system._die_of", report):
         yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _no_failed_estimate() -> Iterator[None]:
+    """A bug in an estimate costs its job only the early answers, which few tests would notice."""
+    close = foresum.LocalCluster.close
+
+    def checked(cluster: foresum.LocalCluster) -> None:
+        logs = [log.read_text(errors="replace") for log in cluster.folder.glob("*/node.log")]
+        close(cluster)
+        faults = [line for log in logs for line in log.splitlines() if FAILED in line]
+        assert not [line for line in faults if "a planted fault" not in line]
+
+    with patch.object(foresum.LocalCluster, "close", checked):
+        yield
+
+
+@pytest.fixture(autouse=True)
+def _no_failed_estimate_here(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
+    yield
+    assert FAILED not in [record.msg for record in caplog.get_records("call")]
 
 
 @pytest.fixture(autouse=True)

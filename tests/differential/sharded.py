@@ -27,6 +27,7 @@ from foresum.bench.oracle import coverage
 from foresum.engine import literal
 from foresum.model.config import Limits
 from foresum.model.tuning import CellTuning, PlannerTuning, RollupTuning, Tuning
+from foresum.planner.compute.faults import FAILED
 from tests.differential.compare import SECONDS
 from tests.differential.logs import KINDS, TABLES, Asker, write_file
 from tests.differential.queries import Query
@@ -97,6 +98,7 @@ def judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str
         ready, complaint = job.wait_ready(SECONDS), difference(job.result(SECONDS), truth, True)
         complaint = complaint or next(_misses(estimates, truth), "")
         log = " ".join(event.text for event in job.log())
+        complaint = complaint or log.partition(FAILED)[2]
         if verifies and not complaint:
             complaint = "; ".join(map(str, job.verify(ready.version)))
     except foresum.Error as failure:

@@ -94,11 +94,24 @@ def test_a_deadline_ends_a_slow_computation():
 def test_a_computation_that_fails_ends_its_job_and_frees_the_workers():
     rig = Rig(2, a="fast").start()
     rig.compute = lambda: None
+    rig.scanned("a", [0, 1])
+    rig.wait()
+    rig.planner.computed(rig.computations[0], None, Crashed("while finishing, it died"))
+    assert rig.told[-1] == Conclude("j", 1, "failed", "while finishing, it died", cause="internal")
+    assert rig.sent[-1] == ("a", Forget("j/1"))
+
+
+def test_an_estimate_that_fails_leaves_its_job_to_end_exactly():
+    rig = Rig(3, a="fast").start()
+    rig.compute = lambda: None
     rig.scanned("a", [0])
     rig.wait()
-    rig.planner.computed(rig.computations[0], None, Crashed("while estimating, it died"))
-    assert rig.told[-1] == Conclude("j", 1, "failed", "while estimating, it died", cause="internal")
-    assert rig.sent[-1] == ("a", Forget("j/1"))
+    rig.planner.computed(rig.computations.pop(), None, Crashed("while estimating, it died"))
+    del rig.compute
+    for chunk in 1, 2:
+        rig.scanned("a", [chunk])
+        rig.wait(1)
+    assert rig.last.exact and rig.counted == [0, 1, 2]
 
 
 def test_a_job_with_no_worker_says_so():

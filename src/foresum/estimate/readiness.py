@@ -25,6 +25,8 @@ from foresum.model.plan import Plan
 
 CUT_TOLERANCES = 3
 """A group left out by a LIMIT may beat one that is shown by this many times the asked error."""
+VAST = 1e50
+"""A greater shortfall counts as infinite. Forecasts square it, which could overflow."""
 
 
 class Obstacle(NamedTuple):
@@ -48,7 +50,7 @@ def obstacles_of(
     request: Request, evaluator: Evaluator, choice: Choice, bounds: dict[int, Range]
 ) -> list[Obstacle]:
     """`bounds` has each measure's range, by row of `choice.values`."""
-    return [
+    found = [
         *_leading_nulls(evaluator, choice),
         *_wide_cells(evaluator.tally.plan, request, choice, bounds),
         *_missing_groups(evaluator, choice),
@@ -56,6 +58,7 @@ def obstacles_of(
         *_doubtful_having(request, evaluator, choice),
         *_doubtful_qualify(request, evaluator, choice),
     ]
+    return [x._replace(shortfall=np.inf) if x.shortfall > VAST else x for x in found]
 
 
 def allowed_by(target: Tolerance, value: Floats) -> Floats:

@@ -117,9 +117,10 @@ class Planner:
             seconds = now - job.compute.open[computation].path.end
             job.dispatcher.timings.note_planning(computation.purpose, seconds)
             with self._turn(job):
-                if error is not None:
-                    raise error
-                job.compute.hear(computation, result)
+                if error is None:
+                    job.compute.hear(computation, result)
+                else:
+                    job.compute.fail(computation, error, job.life.note)
 
     def join(self, hello: Hello) -> None:
         self.leave(hello.name)

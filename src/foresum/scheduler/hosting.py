@@ -59,8 +59,13 @@ class Host(Protocol):
         function: Callable[..., T],
         args: tuple[object, ...],
         then: Callable[[T], None],
+        *,
+        otherwise: Callable[[], None] | None = None,
     ) -> None:
-        """Run the module-level `function(engine, *args)` in one of the planner's executors."""
+        """Run the module-level `function(engine, *args)` in one of the planner's executors.
+
+        If it fails, the job does. But after an estimate, the job goes on by `otherwise`.
+        """
 
     def publish(self, manifest: Manifest) -> None:
         """Publish an early answer. Once one is ready, the job's work is no longer urgent."""

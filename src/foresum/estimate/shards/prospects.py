@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.estimate.gamma import Floats
-from foresum.estimate.readiness import targets_of
+from foresum.estimate.readiness import VAST, targets_of
 from foresum.estimate.shards.digests import as_totals, ranks_by_total
 from foresum.estimate.shards.reach import by_bucket
 from foresum.estimate.terms import aggregates_in, terms_of
@@ -171,7 +171,7 @@ class Prospector:
         rows = rows[:last] * min(1, len(chunks) / stored / rows.sum())
         rows = np.maximum(rows * sum(span.rows for span in self._spans), 1)
         error = min((x.relative or 1.0 for x in targets_of(plan, request).values()), default=1.0)
-        rate = (SCORE / error) ** 2 / rows[-1]
+        rate = min(SCORE / error, VAST) ** 2 / rows[-1]
         peak = peak * np.nan_to_num(self._largest, posinf=0)
         efforts = [self._efforts(each) for each in awaited(plan, request).values()]
         variance, key, weighted = np.max([(1, 0, 1), *efforts], axis=0)

@@ -32,6 +32,7 @@ from foresum.model.synopses.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.composite.slicing import SlicePlan
+from foresum.planner.compute.faults import FAILED
 from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import ShardedChunks, TableScan
 from foresum.scheduler.machines import Machine
@@ -266,7 +267,8 @@ class SlicedExecution:
             return
         unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.outer.counts_keys else 0
         args = plan.outer, plan.ends, self._request, plan.bits, list(self._totals.values()), unread
-        self._host.call("estimating", estimate_slices, args, self._go_on)
+        give_up = partial(self._end, FAILED) if self._run_all else None
+        self._host.call("estimating", estimate_slices, args, self._go_on, otherwise=give_up)
 
     def _go_on(self, found: Outlook) -> None:
         (answer, more, core), slices = found, list(self._totals)

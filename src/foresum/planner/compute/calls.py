@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
 from foresum.planner.compute.computations import in_time_zone
+from foresum.planner.compute.faults import note_of
 from foresum.planner.inputs import Inputs
 from foresum.planner.outlet import Computation, Outlet
 from foresum.scheduler.critical_path import Path, Trail
@@ -19,6 +20,7 @@ class Awaited(NamedTuple):
     then: Callable[[Any], None]
     path: Path
     """The job's, which ends when the call was made."""
+    otherwise: Callable[[], None] | None
 
 
 class Compute:
@@ -41,20 +43,32 @@ class Compute:
         then: Callable[[T], None],
         reused: tuple[object, ...] = (),
         is_light: bool = False,
+        otherwise: Callable[[], None] | None = None,
     ) -> None:
-        """Run the module-level `function(engine, *args)`. If it fails, the job does."""
+        """Run the module-level `function(engine, *args)`.
+
+        If it fails, the job does, unless it is an estimate that the job can do without. That goes
+        on by `otherwise`.
+        """
         inputs, args = self._inputs, (self._time_zone, function, *args)
         computation = Computation(
             inputs.key, inputs.job.user, purpose, in_time_zone, args, reused, self.is_urgent
         )
         computation.is_light = is_light
-        self.open[computation] = Awaited(then, self.trail.at(self._clock()))
+        self.open[computation] = Awaited(then, self.trail.at(self._clock()), otherwise)
         self._outlet.to_executor(computation)
 
     def hear(self, computation: Computation, result: object) -> None:
         awaited = self.open.pop(computation)
         self.trail.path = awaited.path.then(self._clock(), "executor")
         awaited.then(result)
+
+    def fail(self, computation: Computation, error: Exception, note: Callable[[str], None]) -> None:
+        if (otherwise := self.open[computation].otherwise) is None:
+            raise error
+        del self.open[computation]
+        note(note_of(error, self._inputs.job.id))
+        otherwise()
 
     def dismiss(self) -> None:
         if self.open:

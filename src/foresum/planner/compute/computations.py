@@ -26,7 +26,7 @@ from foresum.estimate import Estimate, Estimator, Ranking
 from foresum.fold.plain import Fields, fields_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet, encode
-from foresum.model.errors import QueryError
+from foresum.model.errors import Error, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job, Request
 from foresum.model.messages.tasks import Probe, Read
 from foresum.model.plan import Plan
@@ -235,10 +235,16 @@ def _prepare(
         is_direct = paths.reads or paths.shards
         if is_direct or (has_shortcuts and is_quick(plan, table, wanted, quick)):
             return Prepared(plan, pruned, Progress(None, [], False, False), paths)
-    estimator = _estimator(engine, source, plan)
+    try:
+        estimator = _estimator(engine, source, plan)
+        tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
+    except (Error, MemoryError, OSError):
+        raise
+    except Exception:  # the first round meets it again, and reports it
+        pruned = pruned_by_summaries(engine, plan, table, synopsis)
+        return Prepared(plan, pruned, Progress(None, [], False, False), paths)
     if synopsis and not has_copies:  # the job still shows what is wanted
         paths = access_paths(engine, plan, table, synopsis, table.everything - estimator.pruned)
-    tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
     progress = Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
     return Prepared(plan, estimator.pruned, progress, paths)
 

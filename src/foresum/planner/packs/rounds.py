@@ -10,6 +10,7 @@ held runs collected, and the more rows it takes in, the further the scan must ge
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from math import inf
 from typing import Protocol
 
@@ -81,7 +82,7 @@ class EstimationRounds:
         """The holders of lost packs that were not there to be asked."""
         self._seen: int | None = None
         """How many chunks the last round had."""
-        self._must_regain = self._must_reread = self._has_deferred = False
+        self._must_regain = self._must_reread = self._has_deferred = self._has_failed = False
         self.is_computing = self.is_cold = False
         """The second: the table has no stored sample for this job."""
         self.is_pruning = _has_cover(first.tasks)
@@ -194,6 +195,9 @@ class EstimationRounds:
         """
         if not self.is_open or self.is_reading or self.is_computing:
             return
+        if self._has_failed:
+            self._do_without()
+            return
         context, source = self._context, self._context.source
         away = source.table.beyond(context.dispatcher.usable(now)) if may_rank else None
         may_defer = not (self._has_deferred or self._allotment.is_set)
@@ -203,7 +207,13 @@ class EstimationRounds:
         round = self._after = round._replace(row_cpu=self._row_cpu(), is_held=is_held)
         self._results, self._must_regain, self.is_computing = [], False, True
         args = source, context.plan, round, context.shared.limits.result_mb
-        context.compute.call("estimating", computations.advance, args, self._hear, source.reused)
+        call = partial(context.compute.call, otherwise=self._do_without)
+        call("estimating", computations.advance, args, self._hear, source.reused)
+
+    def _do_without(self) -> None:
+        """An estimate has failed, so this round and all later ones end with none."""
+        self._has_failed, self._after = True, None
+        self._hear(Progress(None, [], is_hopeless=True, is_wide=True))
 
     def _row_cpu(self) -> float | None:
         """Gives `Round.row_cpu`, from the reads of samples since it was last asked."""

@@ -39,6 +39,7 @@ from foresum.planner.composite import routing, scripts
 from foresum.planner.composite.graphs import PreparedGraph, writing_graph
 from foresum.planner.composite.scripts import Question, StagePlan
 from foresum.planner.compute import computations
+from foresum.planner.compute.faults import note_of
 from foresum.planner.partials import Kept
 from foresum.planner.process.executor_queue import COMPILING, Meter
 from foresum.planner.process.metering import LastStep
@@ -113,6 +114,7 @@ class StagedJob:
     ) -> None:
         self._host, self._order, self._job = host, order, order.job
         self._table, self._question, self._stage_plan = table, question, stage_plan
+        self._may_estimate = True
         self._publisher = Publisher(self, order.epoch, order.last, host.config.tuning.planner)
         age = max(time.time() - self._job.submitted, order.last.elapsed if order.last else 0.0)
         self._born = time.monotonic() - age
@@ -420,7 +422,7 @@ class StagedJob:
             if any(p.answer.pages or len(p.answer.cells) > EARLY_ROWS for p in parts.values()):
                 return False
             args = self._question, stage_plan, results
-            answer = await self._compute("estimating", scripts.early_answer, *args, parts)
+            answer = await self._estimate(scripts.early_answer, *args, parts)
         if answer is None or not (is_exact or is_stale):
             return False
         manifest = self._manifest(answer, subtotals, is_exact, latest)
@@ -431,6 +433,18 @@ class StagedJob:
             self._publisher.offer(manifest, urgent=is_exact or len(results) > self._results_told)
             self._results_told = len(results)
         return is_exact
+
+    async def _estimate(self, function: Callable[..., T], *args: object) -> T | None:
+        try:
+            return (
+                await self._compute("estimating", function, *args) if self._may_estimate else None
+            )
+        except JobStopped:
+            raise
+        except Exception as fault:
+            note_of(fault, self._job.id)
+            self._may_estimate = False
+            return None
 
     async def _exact(self) -> Answer:
         most, args = (

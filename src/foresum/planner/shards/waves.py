@@ -12,6 +12,7 @@ first, so to go by those that have come would bias the answer.
 """
 
 import random
+from functools import partial
 from math import inf
 from typing import Literal
 
@@ -210,7 +211,8 @@ class ShardWaves:
             source, self._is_computing = context.source, True
             digests = sorted(self._digests, key=lambda each: each.chunks.min())
             args = source, context.plan, chunks, list(runs.parts), digests, self._first
-            context.compute.call("estimating", estimate_wave, args, self._go_on, source.reused)
+            call = partial(context.compute.call, otherwise=self._do_without)
+            call("estimating", estimate_wave, args, self._go_on, source.reused)
         elif now > (until := min(self._until, now + self._routes.exact_seconds(now))):
             self._end(now, "its other chunks are late")
         else:
@@ -254,6 +256,11 @@ class ShardWaves:
             self._waves = MOST_WAVES
         else:
             self._end(now, "no sample of the shards would make it ready")
+
+    def _do_without(self) -> None:
+        self._is_computing = False
+        if self._phase == "waves" and not self._context.life.is_in("finishing", "stopping"):
+            self.give_up(self._context.shared.clock())
 
     def _pass_gap(self, now: float) -> None:
         """The last wave has every shard that can be had, as all the files would be read next."""

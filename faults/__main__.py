@@ -27,6 +27,7 @@ from faults import (
     sandbox,
     slow,
     timing,
+    transfers,
 )
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
@@ -311,6 +312,25 @@ def racing_edits(
         played.begin(db)
         for kind in kinds:
             played.play(db, kind)
+    judge(out, data)
+
+
+@main.command("transfers")
+@data_option
+@out_option
+@click.option("--plant", type=click.Choice(["torn_read"]), help="A bug, to see it caught.")
+@seed_option
+def across_tables(data: Path, out: Path, plant: str | None, seed: int) -> None:
+    """Read several tables at once, while transactions move rows between them."""
+    (outputs := out / "outputs").mkdir(parents=True)
+    settings = f"planners = 1\noutputs = ['{outputs}']"
+    cluster = Cluster(
+        out, 3, 2 * ["fast"], sandboxed=False, settings=settings, environment=_planting(plant)
+    )
+    record = Record(out)
+    record.begin()
+    with cluster.running(record):
+        transfers.play(cluster, record, seed, has_faults=not plant)
     judge(out, data)
 
 

@@ -184,6 +184,22 @@ def blind_edit():
     Entries.write_together = blindly
 
 
+def torn_read():
+    """A slow submit pins a table of files as it is by then, and not as its other tables were."""
+    import asyncio
+
+    from foresum.coordinator.files.freshness import Following
+
+    async def newest(self, entry, is_joined, asked=float("inf")):
+        follower, end = self._followers.get(entry.lineage), time.monotonic() + 4
+        is_late = follower and entry.folders and entry.name == "attic" and is_joined
+        while is_late and follower.entry.source == entry.source and time.monotonic() < end:
+            await asyncio.sleep(0.05)
+        return await self._newest(entry, is_joined, asked)
+
+    Following.for_job = newest
+
+
 def early_reply():
     """A job that ends at once is answered while its commit is still on its way."""
     import asyncio
@@ -209,4 +225,5 @@ if os.environ.get("FORESUM_WAYPOINTS"):
 if name := os.environ.get("FORESUM_PLANT"):
     plants = double_count, stale_read, early_ack, late_write, departed_rows, blind, early_deletion
     plants += dropped_rows, split_keys, undead_rows, late_commit, early_reply, blind_edit
+    plants += (torn_read,)
     {plant.__name__: plant for plant in plants}[name]()

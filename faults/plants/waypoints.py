@@ -76,23 +76,43 @@ def in_ledger(mirror, change):
 def install_for_edits():
     """Many write one table, so a write is known by the text of the statement that is in hand."""
     from foresum.coordinator.catalog.entries import Entries
+    from foresum.coordinator.catalog.turns import Turns
     from foresum.coordinator.files.refresher import Refresher
     from foresum.coordinator.jobs.submitting import Submits
+    from foresum.coordinator.writes.batches import Inserts
     from foresum.coordinator.writes.drafting import Drafting
     from foresum.model.unload import AddSnapshot, OpenStaging
     from foresum.wire import Link
-
-    async def writing(self, submission, *rest):
-        text.set(submission.written.sql)
-        return await prepare(self, submission, *rest)
 
     def job_of(self, step):
         text.set((job := find(self, step)).written.sql)
         return job
 
+    async def settling(self, submission, *rest):
+        text.set(submission.written.sql)
+        return await settle(self, submission, *rest)
+
+    async def committing(self, writes):
+        for step in writes.steps:
+            status = self._store.jobs.get(step.job)
+            text.set(status.job.written.sql if status else text.get())
+        writes.is_aimed = is_aimed()
+        return await commit(self, writes)
+
+    def is_aimed():
+        return NAME.search(text.get())
+
+    # An aimed write goes as one whose turn has lapsed, so that many can wait at the same step.
+    settle, commit, take, reserve = Submits._settle, Drafting.commit, Turns.of, Turns.reserve
+    may_share = Inserts._may_share
+    Submits._settle, Drafting.commit = settling, committing
+    Turns.of = lambda self, names, *rest, **more: take(
+        self, () if is_aimed() else names, *rest, **more
+    )
+    Turns.reserve = lambda self, names, *rest: reserve(self, () if is_aimed() else names, *rest)
+    Inserts._may_share = lambda self, writes: not writes.is_aimed and may_share(self, writes)
     text, orders = ContextVar("text", default=""), {OpenStaging: "open", AddSnapshot: "snapshot"}
-    prepare, find = Submits._writing, Drafting._job
-    Submits._writing, Drafting._job = writing, job_of
+    find, Drafting._job = Drafting._job, job_of
     around(Link, "call", lambda _, o, *__: (text.get(), s) if (s := orders.get(type(o))) else None)
     around(Refresher, "caught_up", lambda *_: (text.get(), "survey"))
     around(Entries, "write_together", lambda *_: (text.get(), "commit"))
@@ -115,6 +135,7 @@ def install():
     around(Ownership, "_await_answer", lambda _, owned, *__: (owned.job.request.sql, "hold"))
     around(Entries, "write", lambda _, entry, *__: (entry.name, "store"))
     around(Entries, "remove", lambda _, name, *__: (name, "store"))
+    around(Entries, "write_together", lambda _, entries, __: (" ".join(entries), "store"))
     around(Link, "call", on_worker)
     for store in Bucket, Folder:
         before(store, "stage", "before stage", lambda store, *_: str(store._path))

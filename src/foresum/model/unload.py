@@ -196,6 +196,8 @@ class AddSnapshot(Struct, frozen=True):
     added: list[StagedFile]
     """At least one, if only with no rows, unless it `is_whole`."""
     removed: list[str]
+    beside: dict[str, list[StagedFile]] = {}
+    """By their stagings, the files of other INSERTs that share the version."""
     is_whole: bool = False
     """Whether it is a new table, which takes only its columns from the `base`."""
 

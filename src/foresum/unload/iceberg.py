@@ -1,11 +1,12 @@
 """Iceberg metadata for staged files, through pyiceberg.
 
 Each version has one snapshot, and names the manifests of the last that it leaves as they are. So it
-costs what it changes, and no file is needed for history's sake.
+costs what it changes, and no file is needed for history's sake. Small manifests are merged in time.
 """
 
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -35,13 +36,19 @@ from foresum.tables.lakes.iceberg_metadata import read_metadata
 from foresum.tables.stores import s3
 from foresum.unload.stores import Store
 
+MERGED_AT_ONCE, TIER_BITS = 16, 4
+
 
 def add_snapshot(order: AddSnapshot, store: Store) -> table_files.Snapshot:
     folder = order.destination.path
     base, columns = _base_of(order)
     id, number = secrets.randbits(63), base.next_sequence_number()
     kept, entries = _without(_manifests(base), set(order.removed))
-    entries += (_entry(id, folder, file) for file in order.added if file.rows)
+    for manifest in (merged := _crowded(kept)):
+        entries += map(_as_existing, _entries(manifest))
+    kept = [manifest for manifest in kept if manifest not in merged]
+    for place, files in ({folder: order.added} | order.beside).items():
+        entries += (_entry(id, place, file) for file in files if file.rows)
     with TemporaryDirectory() as scratch:
         draft = Path(scratch, "draft")
 
@@ -127,9 +134,21 @@ def _without(
         left += (entry for entry in entries if entry.data_file.file_path not in found)
     if removed:
         raise TableError(f"the table's metadata does not list {min(removed)}")
-    for entry in left:
-        entry.status = ManifestEntryStatus.EXISTING
-    return kept, left
+    return kept, list(map(_as_existing, left))
+
+
+def _crowded(parts: list[ManifestFile]) -> list[ManifestFile]:
+    """Those of one order of size, if there are many. Each file is so rewritten only a few times."""
+    tiers = defaultdict[int, list[ManifestFile]](list)
+    for manifest in parts:
+        count = (manifest.added_files_count or 0) + (manifest.existing_files_count or 0)
+        tiers[count.bit_length() // TIER_BITS].append(manifest)
+    return next((tier for tier in tiers.values() if len(tier) >= MERGED_AT_ONCE), [])
+
+
+def _as_existing(entry: ManifestEntry) -> ManifestEntry:
+    entry.status = ManifestEntryStatus.EXISTING
+    return entry
 
 
 def _entry(snapshot: int, folder: str, file: StagedFile) -> ManifestEntry:

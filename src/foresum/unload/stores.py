@@ -215,6 +215,8 @@ class Bucket:
         for name, data in (plan, json.encode(paths)), (plan + SUCCESS, receipt):
             s3.put(url := f"{self._staging}/{name}", data)
             self._keep_if_open(url)
+        s3.copy(self._open, url := f"{self._staging}/copied")  # while a refusal can fail the job
+        self._keep_if_open(url)
         if self._held() - {self._claim} or s3.put_once(self._claim, self._token) != self._token:
             raise _occupied(self._path)
         self._keep_if_open(self._claim)

@@ -79,15 +79,16 @@ class Attempt:
         error: Error | None = None,
         rewriting: Mapping[str, int] = {},
         beside: Mapping[str, bytes] = {},
+        claim: Change | None = None,
     ) -> None:
         """Write the table's entry, or remove it, and end the step. Returns only if that failed.
 
         The call may end in an `error` all the same. The keys in `rewriting` are expected at those
         revisions and written again, so that of two commits that read them only one succeeds.
-        The records in `beside` are written in the same commit.
+        The records in `beside` are written in the same commit, which has the `claim` on quotas.
         """
         receipt = Receipt(entry, Failure.of(error) if error else None)
-        change = await self._admit(receipt)
+        change = receipts.together(await self._admit(receipt), *filter(None, [claim]))
         expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
         old = self._mirror.records.get(key_of(self._call.table))  # or else the commit fails
         if entry and (old is None or fits(old.value)):

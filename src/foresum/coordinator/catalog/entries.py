@@ -104,25 +104,24 @@ class Entries:
         self.changed.set()
         return done is not None
 
+    async def write_ahead(self, new: Entry, old: Entry | None) -> dict[str, int]:
+        """Store the blobs that it has and the old one lacks. Gives what its commit must expect."""
+        return await self._write_anew(new.name, new.blobs, old.blobs if old else set())
+
     async def write_together(self, entries: Mapping[str, Entry | None], change: Change) -> bool:
-        """The change writes or removes them all, and expects each. These replace its values."""
-        expect, put = dict(change.expect), dict(change.put)
-        if not entries:
-            return await self.ledger.commit(*change) is not None
-        (name, first), *others = entries.items()
-        for entry in filter(None, dict(others).values()):
-            old, _ = await self.read(entry.name)
-            expect = (
-                await self._write_anew(entry.name, entry.blobs, old.blobs if old else set())
-                | expect
-            )
-            put[key_of(entry.name)] = encode(entry)
-        revision = expect.pop(key := key_of(name))
-        put.pop(key, None)
-        if first:
-            return await self.write(first, revision, expect, put, change.delete)
-        rest = tuple(each for each in change.delete if each not in (key, grants_key(name)))
-        return await self.remove(name, revision, Change(expect, put, rest))
+        """The change writes or removes them all, and expects each. These replace its values.
+
+        They must have been written ahead.
+        """
+        new = {key_of(name): entry for name, entry in entries.items() if entry}
+        put = change.put | {key: encode(entry) for key, entry in new.items()}
+        done = await self.ledger.commit(change.expect, put, change.delete)
+        if entries:
+            self.changed.set()
+        for entry in new.values() if done is not None else ():
+            for blob in entry.blobs:
+                self._drafts.discard(blob)
+        return done is not None
 
     async def load(self, blob: str | None, kind: type[T]) -> T:
         assert blob is not None

@@ -16,12 +16,14 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
 from functools import partial
+from itertools import count
 
 from cachetools import TTLCache
 from msgspec.structs import asdict
 from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
+from foresum.blobs.local import SMALL
 from foresum.coordinator.access import job_tables
 from foresum.coordinator.access.guards import guard_after
 from foresum.coordinator.access.rules import Access, may_change
@@ -30,6 +32,7 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.renames import with_renames
+from foresum.coordinator.catalog.turns import Turns
 from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
 from foresum.coordinator.files import inventory, reconcile, refresh_lock
 from foresum.coordinator.files.add_notices import noticing
@@ -48,11 +51,11 @@ from foresum.coordinator.tables.announcing import Announcer
 from foresum.coordinator.tables.first_surveys import FirstSurveys
 from foresum.coordinator.tables.health import build_state, count_short_shards
 from foresum.coordinator.upgrade.tables import Upgrades
-from foresum.ledger import Ledger, Mirror, Record
+from foresum.ledger import Change, Ledger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants
 from foresum.model.catalog.entry import Entry, grants_key
 from foresum.model.catalog.purge import PURGES, Purge
-from foresum.model.catalog.schemas import SCHEMAS, Schema, key_above
+from foresum.model.catalog.schemas import key_above
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
@@ -94,6 +97,8 @@ class Catalog:
         self.access = Access(mirror.records)
         self.columns = Columns(blobs, self.access)
         self._entries = Entries(ledger, blobs, self.columns.errands)
+        self.turns = Turns(mirror)
+        self.quotas = quotas.Quotas(config.limits, mirror, self.turns)
         self.traffic = Traffic(config.tuning.rollups)
         self.synopsis_store = SynopsisStore(config.synopsis_store, ledger, mirror.records, workers)
         self._upkeep = Upkeep(self._entries, workers, self.traffic, self.synopsis_store)
@@ -314,6 +319,7 @@ class Catalog:
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         entry = Entry(name=name, lookup=blob, rows=rows, size=len(data), uploader=caller.user)
         entry = changed(entry, is_retyped=True, kinds=(), birth=secrets.token_hex(8))
+        tries = count()
 
         async def step() -> None:
             old, revision = await self._entries.read(name)
@@ -326,7 +332,7 @@ class Catalog:
             is_repeated = old and old.is_lookup and not replace
             if old and is_repeated and await self.following.for_job(old, is_joined=False) != old:
                 return await step()  # an earlier release's, as it would now be stored
-            counted = await self._admit_upload(old, entry, caller)
+            (claim := partial(self._claim, old, entry, caller))()
             if old and not replace:
                 is_same = old.is_lookup and old.lookup == entry.lookup
                 if not is_same or private not in (None, old.guard.private):
@@ -339,7 +345,10 @@ class Catalog:
                 await self.refresher.histories.after_end(old, self._workers.live) if old else {}
             )
             with self._entries.drafted(blob, data):
-                return await attempt.commit(new, revision, None, counted, beside)
+                if len(data) > SMALL:  # which would take too long in its turn
+                    await self._entries.write_ahead(new, old)
+                async with self.quotas.claiming(claim, has_lost=next(tries) > 0) as claimed:
+                    return await attempt.commit(new, revision, beside=beside, claim=claimed)
 
         return await attempt.run(step)
 
@@ -447,17 +456,13 @@ class Catalog:
                     await self._ledger.commit(*change)
                     await self._mirror.sync()
 
-    async def _admit_upload(self, old: Entry | None, new: Entry, caller: Caller) -> dict[str, int]:
-        """Refuse an upload that would pass a limit. Gives what its commit must be `rewriting`."""
+    def _claim(self, old: Entry | None, new: Entry, caller: Caller) -> Change:
+        """Refuses an upload that would pass a limit."""
         if old and old.is_lookup and new.size <= old.size:
-            return {}
-        record, stored = await self._ledger.get(quotas.UPLOADS), await self._entries.all()
-        listed = await self._ledger.list(SCHEMAS)
-        schemas = {key: decode(each.value, Schema) for key, each in listed.items()}
+            return Change({}, {})
         if old is None:
-            quotas.require_owner(caller, schemas.get(key_above(new.name)))
-        quotas.require_room(self._limits, schemas, stored, [old] if old else [], [new])
-        return {quotas.UPLOADS: record.revision if record else 0}
+            quotas.require_owner(caller, self.quotas.schema(key_above(new.name)))
+        return self.quotas.claim([old] if old else [], [new], self.quotas.schema)
 
     async def _replaced(self, old: Entry | None, source: str) -> Table | None:
         """The table that one over this source is to replace, unless that would lose files."""

@@ -1,11 +1,11 @@
 """A table's rows after a job's answer has been made part of it. None of this changes the table."""
 
 import asyncio
-import random
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from typing import NamedTuple
 
 from cachetools import TTLCache
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.uploads import errands
 from foresum.coordinator.catalog.uploads.errands import StoredRows
 from foresum.coordinator.files.refresher import OF_A_VERSION
+from foresum.coordinator.files.worker_calls import ask_each
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.tables.service import Catalog
 from foresum.model.catalog.entry import Entry
@@ -29,11 +30,17 @@ from foresum.model.unload import AddSnapshot, StagedFile
 
 Keep = Callable[[memoryview], Awaitable[str]]
 """Gives the id of a blob that can then be read."""
+Answers = Sequence[tuple[Job, Manifest]]
 KEPT = 4096, 50.0
 """How many results, and for how many seconds: fewer than a blob that nothing names is left."""
 SNAPSHOT_SECONDS = 120.0
 OF_ROWS = *OF_A_VERSION, "source", "places", "folders", "refresh_problem"
 OF_FILES = *OF_ROWS, "lineage", "surveys", "reader", "samples", "seed", "edition", "added"
+
+
+class Answered(NamedTuple):
+    job: Job
+    answer: Callable[[], Awaitable[Manifest]]
 
 
 class Overtaken(Fenced):
@@ -54,22 +61,22 @@ class Contents:
         """As a blob of one may have gone."""
         self._results.clear()
 
-    async def after(
-        self,
-        old: Entry,
-        job: Job,
-        answer: Callable[[], Awaitable[Manifest]],
-        keep: Keep,
-        afresh: bool,
-    ) -> Entry:
-        """`old` is blank, unless the job is an edit. Only the fields for its rows change."""
-        key = job.id, job.submitted, old.name, old.table or old.lookup, old.survey, old.source
+    async def after(self, old: Entry, jobs: Sequence[Answered], keep: Keep, afresh: bool) -> Entry:
+        """`old` is blank, unless the job is an edit. Only the fields for its rows change.
+
+        Only INSERTs can be several.
+        """
+        ids = tuple((job.id, job.submitted, job.moves) for job, _ in jobs)
+        key, first = (ids, old.name, old.table or old.lookup, old.survey, old.source), jobs[0].job
         if afresh or (new := self._results.get(key)) is None:
-            work = self._as_files if job.unloads else partial(self._as_lookup, keep=keep)
-            new = self._results[key] = await work(old, job, await answer())
+            if any(bool(job.unloads) != bool(first.unloads) for job, _ in jobs):
+                raise Overtaken.of(old.name)
+            work = self._as_files if first.unloads else partial(self._as_lookup, keep=keep)
+            answers = [(job, await answer()) for job, answer in jobs]
+            new = self._results[key] = await work(old, answers)
         if old.folders and new.table == old.table:
             return old
-        fields = OF_FILES if job.unloads and not old.folders else (*OF_ROWS, "surveys")
+        fields = OF_FILES if first.unloads and not old.folders else (*OF_ROWS, "surveys")
         return replace(old, **{field: getattr(new, field) for field in fields})
 
     async def renamed(self, old: Entry, name: str) -> Entry:
@@ -112,17 +119,18 @@ class Contents:
         parts = manifest.answer.cells, *pages
         return [StagedFile(**row) for cells in parts for row in cells.to_pylist()]
 
-    async def _as_lookup(self, old: Entry, job: Job, manifest: Manifest, keep: Keep) -> Entry:
-        rows, blobs = await self.rows_of(job, manifest), self._entries.blobs
+    async def _as_lookup(self, old: Entry, answers: Answers, keep: Keep) -> Entry:
+        parts, blobs = [await self.rows_of(*each) for each in answers], self._entries.blobs
+        job, rows = answers[0][0], parts[0]
         if edit := job.edit:
             if old.folders or not old.lookup:
                 raise Overtaken.of(old.name)
             now = memoryview(await blobs.get_or_draft(old.lookup))
             then = memoryview(await blobs.get(edit.lookup)) if edit.verb == "delete" else None
-            facts = old.name, now, then, rows.data, self._most_mb
+            facts = old.name, now, then, [part.data for part in parts], self._most_mb
             try:
                 spliced = await self._entries.errands.run(job.user, errands.spliced, *facts)
-            except Refused:  # others have filled it. Sent again, the statement will make it files
+            except Refused:  # others have filled it. Run again, the statement will make it files
                 if old.lookup == edit.lookup:
                     raise
                 spliced = None
@@ -131,18 +139,21 @@ class Contents:
             rows = spliced
         return replace(old, lookup=await keep(rows.data), rows=rows.rows, size=len(rows.data))
 
-    async def _as_files(self, old: Entry, job: Job, manifest: Manifest) -> Entry:
+    async def _as_files(self, old: Entry, answers: Answers) -> Entry:
+        job, edit = answers[0][0], answers[0][0].edit
         assert job.unloads
-        edit, files = job.edit, await self.files_of(manifest)
-        if edit and edit.lookup != ("" if old.folders else old.lookup):
+        if any(j.edit and j.edit.lookup != ("" if old.folders else old.lookup) for j, _ in answers):
             raise Overtaken.of(old.name)
+        if len(answers) > 1 and not old.folders:  # each has the lookup's rows
+            raise Overtaken.of(old.name)
+        staged = {j.unloads.path: await self.files_of(m) for j, m in answers if j.unloads}
         removed = await self._removed(old, job)
-        written = sum(file.rows for file in files)
+        written = sum(file.rows for files in staged.values() for file in files)
         if old.folders and edit and written == edit.rows:
             return old
-        order = AddSnapshot(job.unloads, old.source, files, removed)
-        snapshot = await self._ask(order)
-        folders = tuple(dict.fromkeys((*old.folders, job.unloads.path.rpartition("/")[0])))
+        folders = tuple(dict.fromkeys((*old.folders, *(p.rpartition("/")[0] for p in staged))))
+        own = staged.pop(job.unloads.path)
+        snapshot = await self._ask(AddSnapshot(job.unloads, old.source, own, removed, staged))
         new = await self._surveyed(old, replace(old, folders=folders), snapshot)
         due = old.rows - edit.rows + written if edit else written
         if new.rows != due or new.refresh_problem:
@@ -176,9 +187,10 @@ class Contents:
         return await self._refresher.first_version(new, screen, NO_WAIVER)
 
     async def _ask(self, order: AddSnapshot) -> Snapshot:
-        if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
+        """The table's other writers wait too, so a second worker is asked if the first is slow."""
+        if not any(each.is_answering for each in self._workers.live.values()):
             raise Unavailable("no worker is up")
-        return await random.choice(links).call(order, Snapshot, SNAPSHOT_SECONDS)
+        return (await ask_each(self._workers, [(order, (), SNAPSHOT_SECONDS)], Snapshot))[0]
 
     async def is_too_large(self, job: Job, manifest: Manifest) -> bool:
         """For a lookup. Only an answer that may be is looked into."""
@@ -187,9 +199,15 @@ class Contents:
         if not (most := self._most_mb << 20) / 4 < had + size <= most:
             return bool(had + size > most)
         try:
-            return had + len((await self.rows_of(job, manifest)).data) > most
+            rows = (await self.rows_of(job, manifest)).data
+            if job.edit and had and most / 2 < had + len(rows) <= most:  # a NULL can add a bitmap
+                assert job.makes
+                now = memoryview(await self._entries.blobs.get(job.edit.lookup))
+                facts = job.makes.name, now, None, [rows], self._most_mb
+                await self._entries.errands.run(job.user, errands.spliced, *facts)
         except Refused:
             return True
+        return had + len(rows) > most
 
     async def require_blobs(self, entry: Entry) -> None:
         """Raises `NotFound` if one has been swept since it was worked out."""

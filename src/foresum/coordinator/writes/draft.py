@@ -23,7 +23,6 @@ from foresum.model.catalog.access import UNCOMMITTED, Caller, Grants, Guard, See
 from foresum.model.catalog.entry import RENAMED, TABLES, Entry, View, former_key, grants_key, key_of
 from foresum.model.catalog.schemas import SCHEMAS, Schema, is_reserved, key_above, schema_key
 from foresum.model.codec import decode, encode
-from foresum.model.config import Limits
 from foresum.model.errors import Denied, Fenced, NotFound, QueryError, Refused, TableError
 from foresum.model.job import Job
 from foresum.model.sql.change import Change
@@ -40,6 +39,7 @@ class Overlay(Mapping[str, Record]):
         self.base = base
         self.read: dict[str, Record | None] = {}
         self.written: dict[str, bytes | None] = {}
+        self._listed: dict[tuple[str, str], set[str]] = {}
 
     def before(self, key: str) -> Record | None:
         return self.read.setdefault(key, self.base.get(key))
@@ -48,9 +48,19 @@ class Overlay(Mapping[str, Record]):
         self.before(key)
         self.written[key] = None if value is None else encode(value)
 
-    def under(self, prefix: str) -> list[str]:
-        keys = {*keys_under(self.base, prefix), *(k for k in self.written if k.startswith(prefix))}
+    def under(self, kind: str, prefix: str = "") -> list[str]:
+        """`kind` is a constant, with which any `prefix` begins."""
+        place = kind, prefix or kind
+        stored = self._listed.setdefault(place, self._stored(*place))
+        keys = {*stored, *(key for key in self.written if key.startswith(place[1]))}
         return sorted(key for key in keys if key in self)
+
+    def has_other_keys(self) -> bool:
+        """Whether any has come or gone under a prefix that it has listed."""
+        return any(self._stored(*place) != keys for place, keys in self._listed.items())
+
+    def _stored(self, kind: str, prefix: str) -> set[str]:
+        return {key for key in keys_under(self.base, kind) if key.startswith(prefix)}
 
     def __getitem__(self, key: str) -> Record:
         if value := self.written.get(key):
@@ -69,9 +79,11 @@ class Overlay(Mapping[str, Record]):
 
 
 class Draft:
-    def __init__(self, records: Records, caller: Caller, limits: Limits, hidden: str = "") -> None:
+    def __init__(
+        self, records: Records, caller: Caller, room: quotas.Quotas, hidden: str = ""
+    ) -> None:
         """`hidden` is a temporary table, which has nothing to do with a stored one of its name."""
-        self._records, self.caller, self._limits, self._hidden = records, caller, limits, hidden
+        self._records, self.caller, self._quotas, self._hidden = records, caller, room, hidden
         self._committed = Access(records)
         self.clear()
 
@@ -84,6 +96,8 @@ class Draft:
         """Of each name that it writes, in lower case."""
         self.sources: dict[str, int] = {}
         """Its jobs, and the marks of the tables whose guards it has gone by, at their revisions."""
+        self.schema_names: set[str] = set()
+        """Of those that it changes, as in `Change.dated`."""
         self._shows = defaultdict[str, list[Seen]](list)
         self._idle_drops: set[str] = set()
 
@@ -211,30 +225,31 @@ class Draft:
 
     def change_schema(self, change: Change) -> None:
         key = schema_key(change.name)
+        self.schema_names.update(change.dated)
         if change.verb == "create":
             return self.view.write(key, Schema(change.name, change.to or self.caller.user))
         if change.verb == "limit" and (old := self.schema(key)):
             return self.view.write(key, replace(old, **dict(change.quota)))
-        for entry in quotas.within(change.name, self._entries()):
+        for entry in self._within(change.name):
             self.is_needed(Change("drop", "view" if entry.view else "table", entry.name))
             self.drop(entry.name)
         return self.view.write(key, None)
 
-    def require_room(self) -> dict[str, int]:
-        """Gives what its commit must expect and write again, so that no other can race it."""
+    def require_room(self) -> Commit:
+        """Gives its commit's claim on the quotas, by the mirror as it now is."""
         names = [name for name in self.reach if self.has_changed(name)]
         pairs = [(self.stored(name), self.entry(name)) for name in names]
         is_growing = any(new and not (old and _covers(old, new)) for old, new in pairs)
-        if not (is_growing or any(key.startswith(SCHEMAS) for key in self.view.written)):
-            return {}
+        is_of_schemas = any(key.startswith(SCHEMAS) for key in self.view.written)
+        if not (is_growing or is_of_schemas):
+            return Commit({}, {})
         gone, new = (
             [each for each in side if each] for side in zip(*pairs, (None, None), strict=True)
         )
-        base = self.view.base
-        stored = (decode(base[key].value, Entry) for key in keys_under(base, TABLES))
-        quotas.require_room(self._limits, self.schemas(), stored, gone, new)
-        last = self.view.before(quotas.UPLOADS)
-        return {quotas.UPLOADS: last.revision if last else 0}
+        return self._quotas.claim(gone, new, self._schema_now, is_of_schemas)
+
+    def _schema_now(self, key: str) -> Schema | None:
+        return self.schema(key) if key in self.view.written else self._quotas.schema(key)
 
     def turn(self, call: Call) -> Commit:
         """What a commit needs, to follow in order the other calls on that name."""
@@ -267,12 +282,13 @@ class Draft:
 
     def is_outdated(self) -> bool:
         """Whether a record that it went by has been written since."""
-        read = (key for key in self.view.read if key != quotas.UPLOADS)
-        return any(self._records.get(key) != self.view.read[key] for key in read)
+        read, base = self.view.read.items(), self._records
+        is_changed = any(base.get(key) != record for key, record in read)
+        return is_changed or self.view.has_other_keys()
 
-    def _entries(self) -> list[Entry]:
-        self.view.before(quotas.UPLOADS)  # which each new one is to write
-        return [decode(self.view[key].value, Entry) for key in self.view.under(TABLES)]
+    def _within(self, schema: str) -> list[Entry]:
+        keys = self.view.under(TABLES, key_of(f"{schema}."))
+        return [decode(self.view[key].value, Entry) for key in keys]
 
     def _put(self, name: str, entry: Entry | None, reach: Reach) -> None:
         self.view.write(key_of(name), entry)
@@ -351,17 +367,17 @@ class Draft:
             self.access.require_operator(caller, "set a schema's quota")
         elif not (caller.user == old.owner or caller.manages_all_jobs):
             raise Denied(f"only {old.owner} may drop the schema {name}")
-        elif not change.cascades and quotas.within(name, self._entries()):
+        elif not change.cascades and self._within(name):
             raise TableError(f"the schema {name} is not empty. Drop its tables, or write CASCADE")
         return True
 
     def _may_create_schema(self, change: Change, old: Schema | None) -> bool:
-        owner, most = change.to or self.caller.user, self._limits.schemas_per_user
+        owner, most = change.to or self.caller.user, self._quotas.limits.schemas_per_user
         if old:
             raise TableError(f"there is already a schema {old.name}")
         if owner != self.caller.user:
             self.access.require_operator(self.caller, "create a schema for another user")
-        if any(e.uploader != owner for e in quotas.within(change.name, self._entries())):
+        if any(e.uploader != owner for e in self._within(change.name)):
             raise TableError(f"another's table has a name that begins with `{change.name}.`")
         if sum(schema.owner == owner for schema in self.schemas().values()) >= most:
             raise Refused(f"{owner} has the {most} schemas that limits.schemas_per_user allows")

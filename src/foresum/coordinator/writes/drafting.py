@@ -1,31 +1,35 @@
 """Plays steps onto a draft of the catalog: to show a connection its own writes, and to commit them.
 
 They are played onto the tables as they now are, each time. So INSERTs that race all succeed, and a
-commit that loses a race only plays them again. A step fails if its table has been replaced, or if
-it is a DELETE and some of the rows that it read have gone.
+commit that loses a race only plays them again: see `catalog.turns` for why that is rare. A step
+fails if its table has been replaced, or if it is a DELETE and some of the rows that it read have
+gone.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
-from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
 
 from msgspec.structs import replace
 
-from foresum.blobs import blob_id
+from foresum.blobs import blob_id, owns_drafts
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.catalog.receipts import Call
+from foresum.coordinator.catalog.turns import to_edit, to_rewrite
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.purged_jobs import origins_by_id
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes import litter
-from foresum.coordinator.writes.contents import Contents, Keep, Overtaken
+from foresum.coordinator.writes.batches import Check as Check
+from foresum.coordinator.writes.batches import Inserts
+from foresum.coordinator.writes.batches import Rule as Rule
+from foresum.coordinator.writes.batches import Writes as Writes
+from foresum.coordinator.writes.contents import Answered, Contents, Keep, Overtaken
 from foresum.coordinator.writes.draft import Draft, detached
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
@@ -33,6 +37,7 @@ from foresum.ledger import fits, require_fit, revision_of
 from foresum.ledger.batcher import MOST_KEYS
 from foresum.model.catalog.access import Caller, Step, Uncommitted
 from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.catalog.schemas import Schema, key_above
 from foresum.model.codec import decode, encode
 from foresum.model.config import Limits
@@ -44,32 +49,15 @@ from foresum.model.sql.change import Change
 from foresum.model.sql.writing import TEMPORARY
 
 MOST_STAGINGS = 64
-Rule = Callable[[Records], Commit | None]
-After = Callable[[Entry, Job, Callable[[], Awaitable[Manifest]]], Awaitable[Entry]]
-Check = Callable[[], Awaitable[None]]
-"""Raises if the client has hung up. Its call may then be so old that the job's id has been used,
-deleted and forgotten since."""
-
-
-@dataclass
-class Writes:
-    """Steps that are to take effect together with what a rule gives, unless it gives nothing."""
-
-    caller: Caller
-    steps: Sequence[Step]
-    rule: Rule
-    calls: Callable[[str], Call]
-    """By which each name takes its turn."""
-    require_caller: Check
-    answers: Mapping[str, Manifest] = field(default_factory=dict)
-    """By job, those that are not yet published."""
+After = Callable[[Entry, Sequence[Answered]], Awaitable[Entry]]
 
 
 class Drafting:
     def __init__(
         self, limits: Limits, store: JobStore, manifests: Manifests, catalog: Catalog
     ) -> None:
-        self._limits, self._store, self._manifests = limits, store, manifests
+        self._store, self._manifests = store, manifests
+        self._inserts = Inserts(store.mirror.records)
         self._catalog, self._records = catalog, store.mirror.records
         self._entries: Entries = catalog.entries
         self.contents = Contents(
@@ -83,15 +71,19 @@ class Drafting:
         is_temporary = change.name.lower() in _held(caller).temporary
         return change._replace(is_temporary=is_temporary or change.is_temporary)
 
-    async def draft_for(self, caller: Caller, change: Change, *more: Step) -> Draft:
+    async def draft_for(
+        self, caller: Caller, change: Change, *more: Step, view: Records | None = None
+    ) -> Draft:
         """As the caller's next statement finds its name, or as these steps would then leave it."""
         if not change.is_temporary:
-            return await self._played(caller, [*_held(caller).lasting, *more])
+            return await self._played(caller, [*_held(caller).lasting, *more], view=view)
         steps = _held(caller).temporary.get(change.name.lower(), [])
-        return await self._played(caller, [*steps, *more], hidden=change.name)
+        return await self._played(caller, [*steps, *more], change.name, view)
 
-    async def draft_of(self, caller: Caller, name: str) -> Draft | None:
-        """If the caller's steps may have changed what that name means."""
+    async def draft_of(
+        self, caller: Caller, name: str, view: Records | None = None
+    ) -> Draft | None:
+        """If the caller's steps may have changed what that name means, in that view or by now."""
         held = _held(caller)
         is_written = any(
             step.change.cascades or name.lower() in map(str.lower, step.change.names)
@@ -99,8 +91,10 @@ class Drafting:
         )
         if not (is_name(name) and (is_written or name.lower() in held.temporary)):
             return None
-        await self._store.mirror.sync()
-        draft = await self.draft_for(caller, self.placed(caller, Change("drop", "table", name)))
+        if view is None:
+            await self._store.mirror.sync()
+        change = self.placed(caller, Change("drop", "table", name))
+        draft = await self.draft_for(caller, change, view=view)
         return draft if draft.has_changed(name) else None
 
     async def to_pin(self, draft: Draft, name: str) -> Entry:
@@ -143,37 +137,81 @@ class Drafting:
         return tables
 
     async def commit(self, writes: Writes) -> None:
-        mirror = self._store.mirror
-        edited = sorted({step.change.name.lower() for step in writes.steps if step.change.is_edit})
-        async with AsyncExitStack() as turns:
-            for name in edited:  # or each of several could spoil the work of all the others
-                await turns.enter_async_context(self._catalog.refresher.turn(name))
+        """The edits of a table take turns. INSERTs that wait for theirs may share one commit."""
+        mirror, turns, has_lost = self._store.mirror, self._catalog.turns, False
+        edits = [step.change for step in writes.steps if step.change.is_edit]
+        edited = sorted({change.name.lower() for change in edits})
+        rewritten = {to_rewrite(change.name) for change in edits if change.verb == "delete"}
+
+        def is_due() -> bool:
+            return not writes.was_carried
+
+        async with AsyncExitStack() as held:
+            held.enter_context(self._inserts.waiting(writes))
+            await held.enter_async_context(turns.of(rewritten, writes.holder, True, is_due))
+            names = list(map(to_edit, edited))
+            insist = await held.enter_async_context(turns.of(names, writes.holder, False, is_due))
+            if writes.was_carried:
+                return
+            for name in edited:  # a refresh would spoil it too
+                await held.enter_async_context(self._catalog.refresher.turn(name))
             await mirror.sync()
             while writes.rule(self._records):
-                with ExitStack() as blobs:
-                    await self._try(writes, partial(self._drafted, blobs))
+                if has_lost:
+                    await insist()
+                    await mirror.sync()
+                batch = self._inserts.batch_of(writes)
+                try:
+                    has_lost = not await self._try(batch, has_lost)
+                except Error:
+                    if len(batch) == 1:
+                        raise
+                    self._inserts.part(batch)
                 await mirror.sync()
+                self._inserts.note_carried(batch)
 
-    async def _try(self, writes: Writes, keep: Keep) -> None:
-        draft = Draft(self._records, writes.caller, self._limits)
-        try:
-            await self._play(draft, writes.steps, keep, writes.answers)
-            entries = await self._finished(draft)
-            if (commit := self._commit_of(draft, writes)) is None:
-                return
-        except Error:
-            await self._store.mirror.sync()  # what stood in its way may be its own, earlier commit
-            if writes.rule(self._records) is None or draft.is_outdated():
-                return
-            for name in (name for step in writes.steps for name in step.change.names):
+    @owns_drafts
+    async def _try(self, batch: Sequence[Writes], has_lost: bool) -> bool:
+        """False if it has lost a race."""
+        draft = Draft(self._records, (writes := batch[0]).caller, self._catalog.quotas)
+        with ExitStack() as blobs:
+            try:
+                await self._play_all(draft, batch, partial(self._drafted, blobs))
+                entries = await self._finished(draft)
+                if (commit := self._commit_of(draft, batch)) is None:
+                    return True
+            except Error as error:
+                await self._require_outdated(draft, writes, error)
+                return False
+            await asyncio.gather(*(each.require_caller() for each in batch))
+            try:
+                return await self._write(draft, entries, commit, has_lost)
+            except Unavailable:
+                self.contents.forget()
+                raise
+            except Refused as error:
+                await self._require_outdated(draft, writes, error)
+                return False
+
+    async def _require_outdated(self, draft: Draft, writes: Writes, error: Error) -> None:
+        """Raises the error, unless another try could end otherwise."""
+        await self._store.mirror.sync()  # what stood in its way may be its own, earlier commit
+        if writes.rule(self._records) and not draft.is_outdated():
+            for name in (name for step in writes.steps for name in step.change.dated):
                 receipts.require_turn(self._records, writes.calls(name))
-            raise
-        await writes.require_caller()
-        try:
-            await self._entries.write_together(entries, commit)
-        except Unavailable:
-            self.contents.forget()
-            raise
+            raise error
+
+    async def _write(
+        self, draft: Draft, entries: Mapping[str, Entry | None], commit: Commit, has_lost: bool
+    ) -> bool:
+        """The quotas are claimed last, so that no other table's writer can spoil what is slow."""
+        for name, entry in entries.items():
+            fence = await self._entries.write_ahead(entry, draft.stored(name)) if entry else {}
+            commit = commit._replace(expect=fence | commit.expect)
+        async with self._catalog.quotas.claiming(draft.require_room, has_lost) as claim:
+            if draft.view.has_other_keys():
+                return False
+            return await self._entries.write_together(entries, receipts.together(commit, claim))
 
     async def _finished(self, draft: Draft) -> dict[str, Entry | None]:
         entries = {name: draft.entry(name) for name in draft.reach if draft.has_changed(name)}
@@ -184,29 +222,35 @@ class Drafting:
             entries[name] = entry and await self.contents.with_synopsis(stored, entry)
         return entries
 
-    def _commit_of(self, draft: Draft, writes: Writes) -> Commit | None:
-        """All of it is made from one view."""
-        view, caller = self._records, writes.caller
-        if (own := writes.rule(view)) is None:
+    def _commit_of(self, draft: Draft, batch: Sequence[Writes]) -> Commit | None:
+        """All of it is made from one view. It leaves room for the fence, and for a claim."""
+        view, caller = self._records, draft.caller
+        parts = [own for writes in batch if (own := writes.rule(view))]
+        if len(parts) < len(batch):
             return None
-        jobs = [(step.change, self._job(step)) for step in writes.steps if step.job]
+        jobs = [(s.change, self._job(s)) for writes in batch for s in writes.steps if s.job]
         for change, job in jobs:
             if not change.is_edit and not _has_intent(view, job):
                 raise Overtaken.of(change.name)
-        room = draft.require_room()
-        audited = {(s.change.tag, s.change.name): s for s in writes.steps if _is_done(draft, s)}
-        commit = receipts.together(
-            own,
-            draft.as_commit(),
-            *(draft.turn(writes.calls(name)) for name in draft.reach),
-            Commit(room, dict.fromkeys(room, b"")),
-            litter.adopting(view, [job for _, job in jobs], map(draft.entry, draft.reach)),
-            *(Commit({}, dict(self._record_of(caller, step))) for step in audited.values()),
-        )
-        if max(len(commit.expect), len(commit.put) + len(commit.delete)) > MOST_KEYS:
+        for writes in batch:
+            done = {(s.change.tag, s.change.name): s for s in writes.steps if _is_done(draft, s)}
+            parts += (Commit({}, dict(self._record_of(caller, step))) for step in done.values())
+            calls = map(writes.calls, draft.reach)
+            parts += (draft.turn(c if len(batch) == 1 else c._replace(series="")) for c in calls)
+            parts += (receipts.take_turn(view, writes.calls(name)) for name in draft.schema_names)
+        entries = map(draft.entry, draft.reach)
+        parts += draft.as_commit(), litter.adopting(view, [job for _, job in jobs], entries)
+        commit = receipts.together(*parts)
+        whole = receipts.together(commit, draft.require_room())
+        if max(len(whole.expect), len(whole.put) + len(whole.delete)) > MOST_KEYS:
             raise Refused("one commit cannot make so many changes. Commit fewer at a time")
-        sources = dict(islice(draft.sources.items(), MOST_KEYS - len(commit.expect)))
-        return commit._replace(expect=commit.expect | sources)
+        sources = draft.sources
+        if len(whole.expect | sources) > MOST_KEYS:  # one key then stands for all the jobs
+            marks = {key: at for key, at in sources.items() if not key.startswith(rules.JOB)}
+            sources = {PURGE_BEGUN: revision_of(view, PURGE_BEGUN)} | marks
+        more = [key for key in sources if key not in whole.expect]
+        kept = sources.keys() - more[MOST_KEYS + 1 - len(whole.expect) :]
+        return commit._replace(expect=commit.expect | {key: sources[key] for key in kept})
 
     def _record_of(self, caller: Caller, step: Step) -> tuple[tuple[str, bytes], ...]:
         if step.job:
@@ -214,8 +258,22 @@ class Drafting:
         sql = step.view.sql if step.view else ""
         return records.of_statement(caller, step.change, sql)
 
-    async def _played(self, caller: Caller, steps: Sequence[Step], hidden: str = "") -> Draft:
-        draft = Draft(self._records, caller, self._limits, hidden)
+    async def _play_all(self, draft: Draft, batch: Sequence[Writes], keep: Keep) -> None:
+        """A batch's rows are added at once."""
+        if len(batch) == 1:
+            return await self._play(draft, batch[0].steps, keep, batch[0].answers)
+        steps = [(step, writes.answers) for writes in batch for step in writes.steps]
+        draft.is_needed(change := steps[0][0].change)
+        jobs = [self._answered(step, answers) for step, answers in steps]
+        return await self._edit(
+            draft, change, jobs, partial(self.contents.after, keep=keep, afresh=True)
+        )
+
+    @owns_drafts
+    async def _played(
+        self, caller: Caller, steps: Sequence[Step], hidden: str = "", view: Records | None = None
+    ) -> Draft:
+        draft = Draft(view or self._records, caller, self._catalog.quotas, hidden)
         await self._play(draft, steps, partial(self._entries.blobs.put, owner=OWNER), {})
         return draft
 
@@ -254,19 +312,29 @@ class Drafting:
             draft.rename(old, await self.contents.renamed(old, change.to))
         elif step.view:
             draft.create_view(change.name, step.view)
+        elif (answered := self._answered(step, answers)).job.edit and old:
+            await self._edit(draft, change, [answered], after)
         else:
-            job = self._job(step)
-            answer = partial(self._answer, job, answers)
-            if job.edit and old:
-                if old.birth != job.edit.birth:
-                    raise Overtaken.of(change.name)
-                draft.require_editable(old, job)
-                draft.edit(old, await after(old, job, answer), job)
-            else:
-                blank = Entry(
-                    name=change.name, uploader=job.user, is_retyped=True, kinds=step.kinds
-                )
-                draft.create_table(await after(blank, job, answer), job)
+            user = answered.job.user
+            blank = Entry(name=change.name, uploader=user, is_retyped=True, kinds=step.kinds)
+            draft.create_table(await after(blank, [answered]), answered.job)
+
+    async def _edit(
+        self, draft: Draft, change: Change, jobs: Sequence[Answered], after: After
+    ) -> None:
+        old = draft.entry(change.name)
+        assert old
+        for job, _ in jobs:
+            if not job.edit or old.birth != job.edit.birth:
+                raise Overtaken.of(change.name)
+            draft.require_editable(old, job)
+        new = await after(old, jobs)
+        for job, _ in jobs:
+            draft.edit(old, new, job)
+            old = new = draft.entry(change.name) or new
+
+    def _answered(self, step: Step, answers: Mapping[str, Manifest]) -> Answered:
+        return Answered(job := self._job(step), partial(self._answer, job, answers))
 
     def require_few(self, steps: Iterable[Step]) -> None:
         """A transaction is told at once if its commit could not end all its stagings."""

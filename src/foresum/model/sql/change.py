@@ -56,6 +56,11 @@ class Change(NamedTuple):
         return (self.name, self.to) if self.verb == "rename" else (self.name,)
 
     @property
+    def dated(self) -> tuple[str, ...]:
+        """The names under which it takes its turn. A schema's ends in a dot."""
+        return self.names or (f"{self.name}.",)
+
+    @property
     def quoted(self) -> str:
         if not self.schema:
             return quoted(self.name)

@@ -65,7 +65,7 @@ def made(
 
 @errand
 def spliced(
-    name: str, now: memoryview, then: memoryview | None, new: memoryview, most_mb: int
+    name: str, now: memoryview, then: memoryview | None, new: list[memoryview], most_mb: int
 ) -> StoredRows | None:
     """A lookup with the new rows at its end, or else in place of those that it had `then`.
 
@@ -77,11 +77,11 @@ def spliced(
         return as_stored(engine.query("FROM given", given=_rows(data)))
 
     if then is not None and bytes(then) == bytes(now):
-        parts = [read(new)]
+        parts = [*map(read, new)]
     elif then is None:
-        parts = [read(now), read(new)]
+        parts = [read(now), *map(read, new)]
     elif _same((rows := read(now))[: len(before := read(then))], before):
-        parts = [read(new), rows[len(before) :]]
+        parts = [*map(read, new), rows[len(before) :]]
     else:
         return None
     whole = pa.concat_tables(parts).combine_chunks()

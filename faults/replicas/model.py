@@ -46,7 +46,9 @@ class Model:
             random.Random(seed),
             count(100 if files else 0),
         )
-        self._workers, self._db = cluster.nodes[1:], foresum.connect(cluster.url)
+        self._coordinators = [node for node in cluster.nodes if node.role == "coordinator"]
+        self._workers = [node for node in cluster.nodes if node.role == "worker"]
+        self._db = foresum.connect(cluster.url)
         self._hosts = {w.name: w.address.rpartition(":")[0] for w in self._db.pool().workers}
         self.files: dict[str, int] = files or {}
         """By path, the value in every row."""
@@ -54,6 +56,8 @@ class Model:
         """Likewise, the files with only replicas at whose paths this step has put another."""
         self._wiped: dict[str, int] = {}
         """Likewise, the files of a restored backup that had ended, and whose disk was then lost."""
+        self._aside_files: dict[str, int] = {}
+        """Likewise, the files that an operator has set aside, and will want back."""
         self._operator = Operator(self._cluster.url)
         self._changes = [self.add, self.add, self.rewrite, self.rename, self.delete]
         self._faults = [self.crash, self.pause, self.wipe, self.lose_host, self.drain, self.restart]
@@ -216,7 +220,8 @@ class Model:
         operate.backup(self._cluster.config, backup := self._cluster.folder / "backup.tar")
         before = self.files.copy()
         yield
-        wipe_disk(self._cluster.nodes[0])
+        for coordinator in self._coordinators:
+            wipe_disk(coordinator)
         self._start_all()
         operate.restore(self._cluster.config, backup)
         backup.unlink()
@@ -292,7 +297,7 @@ class Model:
     def _lost(self) -> set[str]:
         """A file that another covers is needed too, until that one is accepted."""
         covered = (item for item in self._covered.items() if item[0] in self._operator.successors)
-        files = [*self.files.items(), *covered]
+        files = [*self.files.items(), *covered, *self._aside_files.items()]
         stored = {data for worker in self._workers for data, _ in _copies_on(worker)}
         return {path for path, value in files if bytes_of(value) not in stored}
 
@@ -401,7 +406,7 @@ def place_of(worker: Node, path: str) -> Path:
 def _copies_on(worker: Node) -> Iterator[tuple[bytes, Path | None]]:
     """The bytes of each original and replica, with the replica's place."""
     replicas = [each / each.name for each in worker.folder.glob("file-copies/all/*")]
-    for file in (*place_of(worker, "logs").glob("*/*.parquet"), *replicas):
+    for file in (*place_of(worker, "logs").rglob("*.parquet"), *replicas):
         with suppress(FileNotFoundError, NotADirectoryError):
             yield file.read_bytes(), file if file in replicas else None
 

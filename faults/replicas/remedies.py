@@ -8,7 +8,7 @@ from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 
-PATH = re.compile(r"logs/\w+/\w+\.parquet")
+PATH = re.compile(r"logs/(?:\w+/)*\w+\.parquet")
 COMMAND = re.compile(r"`foresum tables refresh t ([^`]*)`")
 DOUBT, MORE = "may have been deleted", re.compile(r"and \d+ more")
 

@@ -102,7 +102,7 @@ def test_nor_once_their_tombstones_are_let_go(pool, forgetful, how):
     assert total == 11 and "on worker-0 may have left the table" in why
     for part in pool.path(0, "").glob("part*"):
         part.unlink()
-    table.refresh(accept="*new*")
+    table.refresh(accept="*/*new*")
     pool.put([0], "newer.parquet", x=[2000])
     eventually(lambda: pool.total() == 3011)
 

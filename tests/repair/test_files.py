@@ -48,7 +48,7 @@ def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(p
     table.refresh(accept=small)
     eventually(lambda: is_purged_but(large))
     assert pool.total() == 1_500_009
-    table.refresh(remove="*.parquet")
+    table.refresh(remove="**/*.parquet")
     eventually(lambda: pool.db.last_purge(pool.name).is_clean)
     assert pool.total() == 9
     eventually(lambda: not pool.keepers())

@@ -14,10 +14,10 @@ from foresum.cli import main
 from foresum.cluster import launch, operate
 from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import CLOSED
+from foresum.model.errors import LeftBehind
 from foresum.model.sealing import seal
 from foresum.pieces.store import index_of
 from foresum.tables.replicas import Handed, HandOverFiles
-from foresum.worker.sources.leaving import LeftBehind
 from tests.purge.test_leftovers import is_over
 from tests.repair import rig
 from tests.repair.test_last_copies import put_text, retire

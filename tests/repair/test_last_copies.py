@@ -128,7 +128,7 @@ def test_a_drop_sets_last_copies_aside_until_an_add_or_a_purge(pool):
     pool.put([0], "day=2/a.parquet", x=[10], who=["bob"])
     table = pool.add(copies=2)
     retire(pool, 0)
-    table.refresh(remove="*day=2*").drop()
+    table.refresh(remove="*/day=2*").drop()
     eventually(lambda: len(pool.keepers()) == 2)
     table = pool.add(forget_absent=True)
     assert pool.db.submit(f"SELECT x, day FROM {pool.name}").result(90).to_pylist() == [

@@ -75,3 +75,15 @@ def summary(low, high, nulls=0, nan=False, rows=5):
 )
 def test_only_ranges_that_cover_every_row_prove_two_files_apart(one, other, may):
     assert _may_share_rows(one, other) == _may_share_rows(other, one) == may
+
+
+def test_it_is_remembered_though_the_leftover_becomes_a_new_chunk(pool):
+    pool.put([0, 1], "part.parquet", x=range(1_200_000))
+    table = pool.add()
+    pool.path(1, "part.parquet").unlink()
+    table.refresh()
+    pool.path(0, "part.parquet").chmod(0o600)
+    table.refresh()
+    pool.put([1], "day.parquet", x=[1, 10])
+    table.refresh()
+    assert DOUBT in str(pool.total())

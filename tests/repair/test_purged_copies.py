@@ -35,7 +35,7 @@ def test_a_drop_neither_gives_up_an_unseen_file_nor_makes_its_purge_clean(pool):
     eventually(lambda: job.id not in [each.id for each in db.jobs()] and is_over(db, name))
     table = pool.add(forget_absent=True)
     assert pool.total() == 11 and db.last_purge(name).unseen_files == unseen
-    table.refresh(remove="*a.parquet")
+    table.refresh(remove="**/a.parquet")
     assert db.purge(name).is_clean and files_with("di@erased.org", pool.cluster.folder) == []
 
 

@@ -67,7 +67,7 @@ def test_old_parts_are_in_no_fresh_answer_if_their_folder_is_cleared_during_a_re
     pool.put([0], "current/new.parquet", x=[100])
     table.refresh()
     assert DOUBT in str(pool.total())
-    table.refresh(remove="*/a.parquet")
+    table.refresh(remove="**/a.parquet")
     assert pool.total() == 110
 
 
@@ -82,3 +82,13 @@ def test_a_folder_whose_inode_is_given_out_again_was_deleted(tmp_path, monkeypat
 
     monkeypatch.setattr(mounts, "_generation", generation)
     assert not check(tmp_path, [], ["logs"], noted).lost
+
+
+def test_a_tree_that_is_swapped_in_with_an_empty_folder_leaves_a_doubt(pool, tmp_path):
+    table = replicated(pool)
+    (tmp_path / "new/current").mkdir(parents=True)
+    with paused(pool.workers[0].pids):
+        pool.path(0, "").rename(tmp_path / "old")
+        (tmp_path / "new").rename(pool.path(0, ""))
+    table.refresh()
+    assert DOUBT in str(pool.total())

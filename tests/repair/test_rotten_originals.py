@@ -9,6 +9,7 @@ from tempfile import TemporaryDirectory, mkdtemp
 import numpy as np
 import pytest
 
+from faults.inject import paused
 from foresum.tables.replicas import ID
 from tests.repair import rig
 from tests.repair.test_last_copies import drain
@@ -101,3 +102,39 @@ def test_an_original_that_is_missing_for_a_moment_is_not_taken_for_damaged(pool)
     eventually(lambda: not mark.exists() and f"cannot copy {pool.name}/day" in log.read_text())
     pool.heal()
     assert f"{pool.name}/day/a.parquet on worker-0 is damaged" not in log.read_text()
+
+
+@pytest.mark.parametrize("act", ["chmod", "copy"])
+def test_no_act_but_a_write_makes_its_bytes_count(pool, mapped, act):
+    table = pool.add(copies=2)
+    pool.heal()
+    mapped[MIDDLE] ^= 8
+    if act == "chmod":
+        pool.path(0).chmod(0o600)
+    else:
+        other = min({1, 2, 3}.difference(pool.keepers()))
+        pool.path(other).parent.mkdir(parents=True)
+        pool.path(other, ".draft").write_bytes(mapped)
+        pool.path(other, ".draft").rename(pool.path(other))
+    table.refresh()
+    total, why = pool.stale_total()
+    assert total == int(VALUES.sum()) and "a.parquet on worker-" in why
+    assert any(sound_replicas(pool))
+
+
+def test_a_failed_read_has_it_replaced_and_the_verdict_outlasts_a_coordinator(pool, mapped):
+    pool.add(copies=2, follow="announced")
+    pool.heal()
+    mapped[MIDDLE] ^= 8
+    (keeper,) = pool.keepers()
+    executors = pool.workers[keeper].pids[1:]
+    with paused(executors):  # so that the job turns to the original, and no file is short
+        job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2")
+        eventually(lambda: was_found(pool))
+    job.wait_exact(90)
+    eventually(lambda: sound_replicas(pool) == [True, True])
+    pool.heal()
+    pool.cluster.nodes[0].kill()
+    pool.cluster.nodes[0].start()
+    pool.cluster.wait()
+    assert pool.total() == int(VALUES.sum()) and sound_replicas(pool) == [True, True]

@@ -88,7 +88,10 @@ async def test_a_proof_of_a_surplus_holds_for_one_round(monkeypatch):
     monkeypatch.setattr(strays, "remove", removed)
     members = {name: Member(Mock(link=Mock(call=asked))) for name in ("a1", "b1")}
     mirror = Mock(sync=AsyncMock(), records={key_of("t"): Mock(value=encode(ENTRY))})
-    surplus, id = Surplus(mirror, None, members), table.chunks[0].piece
+    surplus, id = (
+        Surplus(mirror, None, members, AsyncMock(return_value=table)),
+        table.chunks[0].piece,
+    )
     pool = Pool(sites("a1", "b1", "c1"), {"b1": {id}, "c1": {id}})
     found = reckon(ENTRY, table, SourceState(), pool, {"a1", "b1"}, set())
 

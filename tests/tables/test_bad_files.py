@@ -65,17 +65,17 @@ def test_a_file_is_set_aside_until_it_changes_or_is_accepted(pool, folder):
 
     table = pool.db.table(pool.name)
     with pytest.raises(foresum.TableError, match="matches no file"):
-        table.refresh(set_aside="*/none.parquet")
-    table.refresh(set_aside="*/bad.parquet")
+        table.refresh(set_aside="**/none.parquet")
+    table.refresh(set_aside="**/bad.parquet")
     with pytest.warns(match=f"lacks files of {pool.name} that were set aside: 1"):
         assert answer() == (11, 1)
     with pytest.raises(foresum.TableError, match=r"set aside.*bad\.parquet"):
         pool.db.purge(pool.name)
-    table.refresh(set_aside="*-02/*")
+    table.refresh(set_aside="**/*-02/*")
     pool.workers[0].kill()
     pool.start_all()
     assert "a.parquet" in str(table.refresh().info.warnings) and answer() == (1, 2)
-    table.refresh(accept="*-02/*")
+    table.refresh(accept="**/*-02/*")
     assert answer() == (11, 1)
     write(folder / BAD, {"x": [100]}, **PLAIN)
     eventually(lambda: answer() == (111, 0))

@@ -65,14 +65,17 @@ def resume(address: Address, output: Output, id: str) -> None:
 @click.argument("ids", nargs=-1, required=True)
 @with_address
 def cancel(address: Address, ids: tuple[str, ...]) -> None:
-    """Stop jobs. They keep their snapshots."""
-    db = address.connect()
+    """Stop jobs. They keep their snapshots. The exit status is 1 if it is too late for any."""
+    db, is_late = address.connect(), False
     for id in ids:
         (job := db.job(id)).cancel()
         if job.progress.state in ("running", "exact"):
             click.echo(
                 f"it is too late to cancel job {id}, which is {job.progress.state}", err=True
             )
+            is_late = True
+    if is_late:
+        sys.exit(1)
 
 
 @jobs.command()

@@ -14,7 +14,11 @@ import click
 
 from foresum.cli.options import FILE, FOLDER, Address, Command, pairs, with_address
 from foresum.model.config import ONE_THREAD, Config, Member
+from foresum.model.errors import LeftBehind
 from foresum.model.machine import CLASSES
+
+RECONNECT_SECONDS = 20.0
+"""A draining worker that has gone without a word may only be looking for a coordinator."""
 
 
 def with_config(command: Command) -> Command:
@@ -156,15 +160,34 @@ def status(address: Address) -> None:
 @click.argument("workers", nargs=-1, required=True)
 @with_address
 def drain(address: Address, workers: tuple[str, ...]) -> None:
-    """Have workers finish what they hold and exit, and wait until they have."""
+    """Have workers finish what they hold and exit, and wait until they have.
+
+    It exits with 0 only if each has proved that its files are safe without its disks.
+    """
+    from foresum.model.messages.api import DrainInfo
+
     db = address.connect()
     for name in workers:
         db.drain(name)
-    told = 0
-    while leaving := [worker for worker in db.pool().workers if worker.name in workers]:
-        if (left := sum(worker.files_left for worker in leaving)) not in (0, told):
+    told, heard = 0, time.monotonic()
+    while True:
+        pool = db.pool()
+        ends = {name: pool.drains.get(name, DrainInfo("unknown")) for name in workers}
+        states = {end.state for end in ends.values()}
+        if "running" in states:
+            heard = time.monotonic()
+        elif "unknown" not in states or time.monotonic() > heard + RECONNECT_SECONDS:
+            break
+        if (left := sum(w.files_left for w in pool.workers if w.name in ends)) not in (0, told):
             click.echo(f"Files still to be handed over: {(told := left):,}", err=True)
         time.sleep(0.2)
+    if failures := [
+        f"keep the disks of {name}: "
+        + (f"its drain did not hand over {end.left}" if end.left else "it left with no proof")
+        for name, end in ends.items()
+        if end.state != "proved"
+    ]:
+        raise LeftBehind("\n".join(failures))
 
 
 COMMANDS: list[click.Command] = [cluster, coordinator, worker]

@@ -40,6 +40,7 @@ from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import CROWD
 from foresum.coordinator.memory import spare_survivors
 from foresum.coordinator.planners.supervisor import Forked, Planners
+from foresum.coordinator.pool import drains
 from foresum.coordinator.pool.broadcast import Spreading
 from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.pool.workers import Workers
@@ -79,7 +80,7 @@ from foresum.model.machine import Hello
 from foresum.model.messages import control
 from foresum.model.messages.lookups import GetLookup
 from foresum.system import take_precedence
-from foresum.tables.replicas import HandOver, HandOverFiles, IsHolder
+from foresum.tables.replicas import DrainEnded, FoundDamaged, HandOver, HandOverFiles, IsHolder
 from foresum.tables.sources.watching import Stirred
 from foresum.watchdog import watch_loop
 from foresum.wire import Handlers, Link, bulk, listen
@@ -119,7 +120,7 @@ class Coordinator:
         self.retention = Retention(config.limits, self.store, self.blobs, self._is_first_fit)
         self.workers = Workers()
         self._cells = CellMap(self.workers, config, self.member)
-        self._names = Names(self.store, self.workers)
+        self._names = Names(self.store, self.workers, self._is_holder)
         self._backups = Backups(self.store, self.blobs, self.retention, members)
         self._spreading = Spreading(self.blobs, self.workers)
         self.catalog = Catalog(
@@ -203,6 +204,9 @@ class Coordinator:
         repairs = self._pack_repair, self._shard_repair, self._store_repair
         await asyncio.gather(*(repair.hand_over(worker) for repair in repairs))
 
+    async def _is_holder(self, worker: str) -> bool:
+        return await self._repair.is_holder(worker)
+
     def _is_busy(self) -> bool:
         waiting = sum(not progress.first_ready for _, progress in self.store.running.values())
         return waiting >= CROWD or self.jobs.is_crowded
@@ -211,7 +215,7 @@ class Coordinator:
         return self.detector.repairer == self.member.name
 
     def _dates(self) -> dict[str, float]:
-        return self._archive.ends() | self._tokens.ends()
+        return self._archive.ends() | self._tokens.ends() | drains.dates(self.mirror.records)
 
     def _scan_seconds(self) -> float:
         return BYTE_SECONDS_OF_A_POOL * self._largest / max(len(self.workers.live), 1)
@@ -330,6 +334,8 @@ class Coordinator:
             Hello: self._greet,
             HandOver: lambda _, call: self._hand_over(call.name),
             HandOverFiles: lambda _, call: self._repair.hand_over(call),
+            DrainEnded: lambda _, news: drains.note_end(self.mirror, self.workers, news),
+            FoundDamaged: lambda _, news: self._repair.originals.hear(news),
             IsHolder: lambda _, call: self._repair.is_holder(call.name),
             Stirred: lambda _, news: self.catalog.following.hear(news),
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),

@@ -4,10 +4,14 @@ The ledger binds each name to the id of a folder. Another folder may take the na
 disk does, but not from a worker that still answers. If it tries that, the two are known to be
 different workers, and it can never take that name. Nor can a folder elsewhere take a name that it
 has only by default.
+
+A folder cannot take another name while tables have files under its old one. They would take those
+for out of sight, whatever became of them.
 """
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -16,7 +20,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import NAMES, Workers
-from foresum.ledger import Change, View, revision_of
+from foresum.ledger import Change, View, keys_under, revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.machine import Tenancy
@@ -46,8 +50,10 @@ def _rebind(view: View, name: str, old: Binding | None, new: Binding) -> Change 
 
 
 class Names:
-    def __init__(self, store: JobStore, workers: Workers) -> None:
-        self._store, self._workers = store, workers
+    def __init__(
+        self, store: JobStore, workers: Workers, is_holder: Callable[[str], Awaitable[bool]]
+    ) -> None:
+        self._store, self._workers, self._is_holder = store, workers, is_holder
         self._view = store.mirror.records
         self.is_open = asyncio.Event()
         """Set once the mirror has the ledger."""
@@ -68,7 +74,22 @@ class Names:
                 if _binding(self._view, name) != old:
                     continue
                 await self._require_vacant(name, old, asker)
+            if old is None or old.folder != asker.folder:
+                await self._require_unnamed(name, asker)
             await self._store.settle(partial(_rebind, name=name, old=old, new=new))
+
+    async def _require_unnamed(self, name: str, asker: Tenancy) -> None:
+        """A copy of a folder whose worker is running is another worker's."""
+        view, id = self._view, asker.folder.encode()
+        for key in [key for key in keys_under(view, NAMES) if id in view[key].value]:
+            old, former = decode(view[key].value, Binding), key.removeprefix(NAMES)
+            is_own = old.folder == asker.folder and await self._is_holder(former)
+            if is_own and not await self._answers(former, old, asker, RETURN_SECONDS):
+                raise Refused(
+                    f"this worker cannot be {name}, as its folder is that of {former}, under which "
+                    f"name tables have its files. Give --name {former}. To rename it, first "
+                    "start it so, drain it, and refresh those tables with forget_absent"
+                )
 
     async def _require_vacant(self, name: str, old: Binding, asker: Tenancy) -> None:
         if asker.folder in old.rivals or (asker.is_default and asker.path != old.path):

@@ -146,6 +146,12 @@ class Fenced(Error):
     """The job has ended, or belongs to a later epoch."""
 
 
+class LeftBehind(Error):
+    """A drain has ended without proof. The worker must not be started again unasked."""
+
+    exit_status = 3
+
+
 class JobStopped(Error):
     """The job ended short of the exact answer."""
 

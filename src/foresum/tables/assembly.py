@@ -9,7 +9,7 @@ listing is taken to hold what it held before: its absence never shrinks the tabl
 
 A fingerprint leaves out the middle of a large file. So the copies of a new large chunk are hashed
 whole and compared, and a new or touched copy of an old one joins it only if all its bytes hash the
-same as those of a copy that has not been touched.
+same as the chunk's did. A chunk that has no such hash takes that of a copy that is untouched.
 
 A first version has every finished file or fails. In a later one, a path that cannot be taken is
 left as it was, absent or with its old chunk, so that one bad file does not hold up the others. It
@@ -226,6 +226,8 @@ class Survey:
                 touched, untouched = self._likenesses(old) if old else ([], [])
                 witnesses = [holder for holder in untouched if holder in self._listed]
                 holders = [*touched, witnesses[0]] if touched and witnesses else []
+                if old and old.content:
+                    holders = [holder for holder in touched if not copies[holder].content]
                 if not untouched and len({copy.fingerprint for copy in copies.values()}) == 1:
                     holders = [] if _are_hashed(copies) else list(copies)
                 found += [(h, Listed(path, copies[h].size, copies[h].stamp)) for h in holders]
@@ -372,6 +374,9 @@ class Survey:
             copies = self._copies[old.path]
             digests = {h: self._digest(h, old.path, c) for h, c in copies.items()}
             proved = {digests[holder] for holder in untouched} - {None}
+            if old.content and untouched:  # an untouched copy may have rotted since
+                digests = {h: copies[h].content or digest for h, digest in digests.items()}
+                proved = {old.content}
             touched = [holder for holder in touched if digests[holder] in proved]
         return touched + untouched
 
@@ -422,6 +427,8 @@ class Survey:
             is_unproved=first.is_unproved,
             sums=first.sums,
         )
+        if old and same and old.content:
+            chunk = replace(chunk, content=old.content, outline="", sums=old.sums or chunk.sums)
         return chunk, None if same else first.row
 
     def _lay_out(

@@ -133,6 +133,13 @@ class Prove(Struct, frozen=True):
     chunk: Chunk
 
 
+class FoundDamaged(Struct, frozen=True):
+    """A worker tells a coordinator of an original of its own that has rotted."""
+
+    name: str
+    path: str
+
+
 class ListReplicas(Struct, frozen=True):
     """The reply is a list of `Replica`."""
 
@@ -171,6 +178,8 @@ class FindWitnessed(Struct, frozen=True):
     """By path."""
     away: list[str] = []
     """Those whose disks have been out of its sight."""
+    in_place: list[str] = []
+    """Those that still have their inodes and sizes, so that they may not have been written."""
 
 
 class ForgetWitnessed(Struct, frozen=True):
@@ -208,6 +217,14 @@ class Handed(Struct, frozen=True):
     is_final: bool
     count: int = 0
     """Of those that it must still wait for."""
+
+
+class DrainEnded(Struct, frozen=True):
+    """The last call of a worker that an operator has drained. A coordinator records it."""
+
+    name: str
+    left: str
+    """As in `Handed`."""
 
 
 class Adding(Struct, frozen=True):

@@ -28,7 +28,7 @@ from foresum.executors.lookups import LookupCache
 from foresum.executors.pool import CrowdedOut
 from foresum.model.config import Config
 from foresum.model.costs import QUERY_CPU, machine_seconds
-from foresum.model.errors import ChunkError
+from foresum.model.errors import ChunkError, LeftBehind
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.messages.control import Drain
 from foresum.model.messages.custody import CustodyOrder
@@ -65,7 +65,7 @@ from foresum.worker.queueing.queue import Demand
 from foresum.worker.recount import recount
 from foresum.worker.running import Runner, start_executors
 from foresum.worker.sources import files, replicas
-from foresum.worker.sources.leaving import Departure, LeftBehind
+from foresum.worker.sources.leaving import Departure
 from foresum.worker.sources.scrubbing import Scrubber
 from foresum.worker.sources.shelf import Shelf
 from foresum.worker.storage import inventory, synopsis_store
@@ -152,7 +152,7 @@ class Worker:
         self.name, self.folder, self.data = name, folder, data
         self.source = ChunkSource(data, replicas=PieceStore(folder).of(LEASE))
         self._shelf = Shelf(PieceStore(folder).of(LEASE))
-        self._scrubber, self._departure = Scrubber(self._shelf), Departure(self)
+        self._scrubber, self._departure = Scrubber(self, self._shelf), Departure(self)
         self.packs = PackStore(folder / "packs")
         self._memory = Memory(config.limits.worker_memory_mb, executors, self.packs)
         self._config, self._machine, self._executors = config, machine, executors
@@ -176,7 +176,7 @@ class Worker:
         self._background = Background()
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = inf
-        self._draining = self._is_leaving = False
+        self._draining = self._is_leaving = self._is_end_awaited = False
         self._stopped = asyncio.Event()
 
     async def run(
@@ -244,9 +244,12 @@ class Worker:
     async def _leave(self) -> None:
         """It hands over once more, as a new coordinator may since have counted on its copies."""
         await self._departure.hand_over(DRAIN_SECONDS, is_last=True)
+        if self._is_end_awaited:
+            await self._departure.tell_end(DRAIN_SECONDS)
         self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 
     def _on_drain(self, _: Link, __: Drain) -> None:
+        self._is_end_awaited = True
         if not self._draining:
             self.drain()
 

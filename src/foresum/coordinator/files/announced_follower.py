@@ -6,15 +6,18 @@ table is never behind its files, as the ledger says which they are.
 
 import asyncio
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from math import inf
 
-from foresum.coordinator.files import inventory
+from foresum.coordinator.files import copy_records, inventory
 from foresum.coordinator.files.follower import LEAST_REST, REST, Follower
+from foresum.model.catalog.entry import Entry
 from foresum.model.errors import Error
 from foresum.model.table import Table
 from foresum.system import Background
 from foresum.tables.sources.watching import Stirred
+from foresum.wire import Link
 
 INVENTORY_SECONDS, LONGEST_REST = 30.0, 5.0
 
@@ -57,34 +60,42 @@ class AnnouncedFollower(Follower):
             self._asked |= {name: (self.began, links[name]) for name in due}
             rest = max(REST * (time.monotonic() - self.began), LEAST_REST)
             self._rest_until = time.monotonic() + min(rest, LONGEST_REST)
+        await self._note_aside({name: links[name] for name in found.files})
         self._as_of |= dict.fromkeys(found.files, self.began)
         self.doubts = {h: why for h, why in self.doubts.items() if h not in due} | found.failed
         self.unchecked, self.is_failing, self._gap = "", False, INVENTORY_SECONDS
         await self.note_workers()
 
+    async def _note_aside(self, seen: Mapping[str, Link]) -> None:
+        """Only a call takes back a replica that the table does not name, as after a restore."""
+        new = {name for name, link in seen.items() if self._examined.get(name) is not link}
+        if new or not self._keepers.isdisjoint(seen):
+            _, found, _ = await self._refresher.reclaim(self.entry, new | self._keepers)
+            wanted = [f"{aside.label.path} (to count it, announce it)" for aside in found.wanted]
+            self.aside, self._keepers = wanted + found.others, found.keepers
+        self._examined.update(seen)
+
+    def learn(self, entry: Entry) -> None:
+        if entry.surveys > self.entry.surveys and self.aside:
+            self.stir(self._keepers)
+        super().learn(entry)
+
     async def _correct(self, due: set[str]) -> inventory.Found:
-        refresher = self._refresher
-        while True:
-            table, places = (
-                await refresher.table(entry := self.entry),
-                await refresher.places(entry),
-            )
-            found = await inventory.take(self._looker.workers, entry.source, table, due)
-            if (facts := (entry.table, entry.places, found.files)) == self._agreed:
-                return found
-            self._read(
-                table, others := await asyncio.to_thread(inventory.unnamed, table, found.files)
-            )
-            after, now = await asyncio.to_thread(inventory.corrected, table, places, found.files)
-            if after is table and now == places:
-                self._agreed = None if others else facts
-                return found
-            if entry.is_announced and (new := await refresher.amend(entry, after, now)):
-                self.learn(new)
-                return found
-            await self._is_newest(entry)
-            if not self.entry.is_announced:
-                return found
+        refresher, entry = self._refresher, self.entry
+        table, places = await refresher.table(entry), await refresher.places(entry)
+        found = await inventory.take(self._looker.workers, entry.source, table, due)
+        if (facts := (entry.table, entry.places, found.files)) == self._agreed:
+            return found
+        self._read(table, others := await asyncio.to_thread(inventory.unnamed, table, found.files))
+        after, now = await asyncio.to_thread(inventory.corrected, table, places, found.files)
+        if after is table and now == places:
+            self._agreed = None if others else facts
+        elif entry.is_announced:
+            ours = copy_records.State(after, now)
+            new, is_whole = await copy_records.record(refresher, self._entries, entry, ours)
+            self.learn(new)
+            self.stir(() if is_whole else due)
+        return found
 
     def _read(self, table: Table, copies: list[inventory.Copy]) -> None:
         """A restored disk takes minutes to read, and other workers' losses must not wait."""

@@ -68,6 +68,8 @@ class Departures:
         for each in list(self._open):
             if not ((chunk := table.by_path.get(each.path)) and each.is_of(chunk, places)):
                 self._open.remove(each)
+            elif not self._workers.elsewhere().isdisjoint([each.holder, *chunk.holders]):
+                continue  # another coordinator can ask them
             elif not each.process or process_of(self._workers, each.holder) != each.process:
                 homes = (h for h, _, _ in chunk.copies if h != each.holder)
                 looked = [as_of.get(h, -inf) for h in homes if h in self._workers.live]

@@ -8,14 +8,13 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass, field
-from fnmatch import fnmatchcase
 from itertools import chain
 from math import inf
 
 import numpy as np
 from cachetools import TTLCache
 
-from foresum.coordinator.files import forgetting, former_homes, losses, tombstones
+from foresum.coordinator.files import forgetting, former_homes, losses, set_aside, tombstones
 from foresum.coordinator.files.forgetting import bookmark_of
 from foresum.coordinator.files.former_homes import Originals
 from foresum.coordinator.files.lifecycle import UNREAD, Facts, Fate, Record
@@ -37,13 +36,13 @@ from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import SHARED, Findings, Listed
 from foresum.tables.erased import Identify, Screen, matching
 from foresum.tables.replicas import BeginsWith, FindWitnessed, copying_seconds
-from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.listing import as_listed, matches
 
 Copy = tuple[str, str]
 """A holder and a path."""
 READ_AT_ONCE = 32
-COUNTED = "counted"
-"""It stands for the hash of the file that a table counts, whichever of its hashes is known."""
+COUNTED, ASIDE = "counted", "set aside"
+"""They stand for the hashes of those files of a table, whichever of their hashes is known."""
 _read: TTLCache[tuple[str, Listed], Chunk] = TTLCache(1 << 16, 3600.0)
 """A copy that is left out is judged again by every survey, and must not be read by each."""
 
@@ -79,6 +78,8 @@ class Evidence:
     terms: Terms
     forgotten: set[str] | None = None
     """As in `Facts`."""
+    elsewhere: Set[str] = frozenset()
+    """As in `Facts`."""
     changes: dict[str, Differences] = field(default_factory=dict)
     former: Originals = field(default_factory=dict)
     checked: losses.Checked = field(default_factory=lambda: losses.Checked({}, {}, {}))
@@ -86,6 +87,8 @@ class Evidence:
     """By each path to be judged, and then by the holder of each original."""
     found: dict[str, dict[str, Listed]] = field(default_factory=dict)
     """Likewise, the other copies."""
+    hidden: dict[str, dict[str, Fate]] = field(default_factory=dict)
+    """As `fates`, of the copies that are set aside."""
     erased: set[Copy] = field(default_factory=set)
     """Those of them that a purge has erased, as far as they were read."""
     untraced: set[Copy] = field(default_factory=set)
@@ -99,12 +102,14 @@ class Evidence:
         self.former = await former_homes.returned(workers, table, places, looks.seen)
         await asyncio.to_thread(self._compare)
         is_short = any(self.changes[h].lost or seen.is_whole for h, seen in looks.seen.items())
+        is_short = is_short or any(set_aside.missing(places, looks.seen).values())
         if table.chunks and (is_short or self.forgotten is not None):
             held, now = await asyncio.to_thread(self._listings)
             self.checked = await losses.check_folders(workers, looks, held, now, places)
         else:
             self.checked = await losses.note_folders(workers, looks, places.folders)
         await asyncio.to_thread(self._sort_originals)
+        await self._sort_hidden(reads)
         if reads:
             inodes = (key_of(holder, file.inode) for holder, file in self._copies())
             keys = chain(self.found, inodes, map(bookmark_of, looks.seen))
@@ -116,10 +121,14 @@ class Evidence:
     def of(self, path: str) -> tuple[Record, Facts]:
         chunk, found = self.table.by_path.get(path), self.found.get(path, {})
         hashes, ended = dict.fromkeys(found, UNREAD), dict[str, set[str]]()
+        aside = self.places.aside_files.get(path)
         for holder, file in found.items():
             now = self._hashes.get((holder, path))
             if self.is_former(holder, file) or (now and chunk and has_same_bytes(chunk, now)):
                 hashes[holder] = COUNTED
+                continue
+            if now and aside and has_same_bytes(aside, now):
+                hashes[holder] = ASIDE
                 continue
             hashes[holder] = now.content or now.fingerprint if now else UNREAD
             stones = [stone for stone in self._ended.get(path, ()) if now and stone.is_of(now)]
@@ -132,6 +141,8 @@ class Evidence:
                 hashes[holder] = hashes[holder] or holder
                 ended[hashes[holder]] = self._witnesses(stones, found)
         record, waiver = Record(ended=ended), self.terms.waiver
+        if aside:
+            record = Record(None, set(aside.replicas), "", ended, ASIDE)
         if chunk:
             record = Record(
                 COUNTED, set(chunk.replicas), self.places.doubted.get(chunk.id, ""), ended
@@ -142,10 +153,13 @@ class Evidence:
             hashes,
             self._expired(path),
             self._away(path),
-            removes=path in self.terms.removed or fnmatchcase(path, waiver.remove),
-            accepts=is_erased or fnmatchcase(path, waiver.accept),
+            removes=path in self.terms.removed or matches(path, waiver.remove),
+            accepts=is_erased or matches(path, waiver.accept),
             on_doubt="remove" if waiver.remove_doubted else "keep" if waiver.keep_doubted else None,
             forgotten=self.forgotten,
+            sets_aside=matches(path, waiver.set_aside),
+            hidden=self.hidden.get(path, {}),
+            elsewhere=self.elsewhere,
         )
 
     def is_former(self, holder: str, file: Listed) -> bool:
@@ -172,9 +186,11 @@ class Evidence:
         paths.update(*self.former.values(), (table.by_id[id].path for id in doubted))
         paths.update(table.by_path.keys() & self.terms.removed)
         absent = self.forgotten or set()
-        for chunk in table.chunks if waiver.remove or absent else ():
-            if fnmatchcase(chunk.path, waiver.remove) or not absent.isdisjoint(chunk.holders):
+        globs = list(filter(None, [waiver.remove, waiver.set_aside]))
+        for chunk in table.chunks if globs or absent else ():
+            if any(matches(chunk.path, g) for g in globs) or not absent.isdisjoint(chunk.holders):
                 paths.add(chunk.path)
+        paths.update(set_aside.paths_in(self.places))
         self.fates = {path: {} for path in paths}
 
     def _listings(self) -> tuple[Listings, Listings]:
@@ -184,7 +200,37 @@ class Evidence:
             touched = set(chain(*own))
             now[holder] = [file for file in held.get(holder, ()) if file.path not in touched]
             now[holder] += [self.found[path][holder] for path in own.new + own.changed]
+            stamps, there = self.places.aside.get(holder, {}), self.looks.seen[holder].aside
+            hidden = {path: Listed(path, 0, stamp) for path, stamp in stamps.items()}
+            held[holder] = [*held.get(holder, ()), *hidden.values()]
+            now[holder] += [hidden[path] for path in there]
         return held, now
+
+    async def _sort_hidden(self, asks_witnesses: bool) -> None:
+        """As `_sort_originals`. One that has once been missed gets no witness."""
+        places, checked, seen = self.places, self.checked, self.looks.seen
+        missing, asked = set_aside.missing(places, seen), defaultdict[str, dict[str, int]](dict)
+
+        def end(holder: str, path: str) -> Fate:
+            return "overwritten" if self._found_at(holder, path) else "deleted"
+
+        for holder, path in ((h, path) for h, stamps in places.aside.items() for path in stamps):
+            fate: Fate = "vanished"
+            if holder not in seen or path in checked.missed.get(holder, ()):
+                fate = "unseen"
+            elif path not in missing[holder]:
+                fate = "intact"
+            elif any(path in at.get(holder, ()) for at in (places.aside_missed, checked.lost)):
+                fate = "lost"
+            elif holder == SHARED:
+                fate = end(holder, path)
+            elif asks_witnesses:
+                asked[holder][path] = places.aside[holder][path]
+            self.hidden.setdefault(path, {})[holder] = fate
+        asks = [(FindWitnessed(stamps), [holder], CALL_SECONDS) for holder, stamps in asked.items()]
+        for holder, paths in zip(asked, await ask_each(self.workers, asks, list[str]), strict=True):
+            for path in paths:
+                self.hidden[path][holder] = end(holder, path)
 
     def _originals(self, path: str) -> dict[str, Listed]:
         """As they were last listed, with the former ones whose disks are back."""
@@ -225,16 +271,26 @@ class Evidence:
         A worker or a disk that is back with none of its files may just have been cleared.
         """
         stamps, records = defaultdict[str, dict[str, int]](dict), self.places.given_up
+        in_place = defaultdict[str, list[str]](list)
         cleared = {h: files for h, files in self.former.items() if not self._has_any(h, files)}
         lost = self.places.lost, self.checked.lost, cleared
         for holder, old in self._vanished():
             is_known = any(old.path in at.get(holder, ()) for at in lost)
-            if not (is_known or ((new := self._found_at(holder, old.path)) and old.is_like(new))):
+            is_known = is_known or holder in self.places.unwatched
+            if (
+                not ((new := self._found_at(holder, old.path)) and old.is_like(new))
+                and not is_known
+            ):
                 stamps[holder][old.path] = old.stamp
+                if new and old.inode and (old.inode, old.size) == (new.inode, new.size):
+                    in_place[holder].append(old.path)
         away = {
             holder: list(files) for holder, files in self.former.items() if records[holder].is_disk
         }
-        asks = [(FindWitnessed(stamps[h], away.get(h, [])), [h], CALL_SECONDS) for h in stamps]
+        asks = [
+            (FindWitnessed(own, away.get(holder, []), in_place[holder]), [holder], CALL_SECONDS)
+            for holder, own in stamps.items()
+        ]
         replies = await ask_each(self.workers, asks, list[str])
         for holder, paths in zip(stamps, replies, strict=True):
             for path in paths:
@@ -273,7 +329,9 @@ class Evidence:
         self.fates[path][holder] = "overwritten" if self._found_at(holder, path) else "deleted"
 
     async def _read_suspects(self) -> None:
-        await self._read(copy for copy in self._copies() if self._matters(*copy))
+        copies = [copy for copy in self._copies() if self._matters(*copy)]
+        asides = (self.found.get(path, {}) for path in self.places.aside_files)
+        await self._read({*copies, *(copy for own in asides for copy in own.items())})
         if len((screen := self.terms.screen).erased) and self._hashes:
             asked = matching(self._hashes.values())
             is_erased = np.isin(asked, screen.erased) & ~np.isin(asked, screen.departed)
@@ -328,7 +386,7 @@ class Evidence:
             for start in range(0, len(files), READ_AT_ONCE)
         ]
         asks = [
-            (order, [holder], sum(map(copying_seconds, files)))
+            (order, [holder] if holder else [], sum(map(copying_seconds, files)))
             for holder, files in batches
             for order in [Identify([f.path for f in files], reads=sum(f.size for f in files))]
         ]

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.pool import drains
@@ -75,6 +76,7 @@ class FirstCopies:
             if any(await asyncio.gather(*(self._copy(chunks[c.key], c) for c in copies))):
                 progressed = time.monotonic()
             elif time.monotonic() > progressed + RESTART_SECONDS:
+                self._workers.require_reach()
                 raise TableError(
                     f"{in_brief([chunk.path for chunk in short])} could not be given its "
                     f"{wanted(short[0], entry.copies)} copies, so nothing was changed. See that "
@@ -110,7 +112,8 @@ class FirstCopies:
         async with self._sending[name], self._receiving[copy.target]:
             if not ((source := live.get(name)) and (target := live.get(copy.target))):
                 return False
-            order = MakeReplica(chunk, {name: source.hello.address}, label_of(chunk, SourceState()))
+            label = replace(label_of(chunk, SourceState()), chunk=None)  # it does not count yet
+            order = MakeReplica(chunk, {name: source.hello.address}, label)
             try:
                 if name in chunk.holders:
                     await source.link.call(Offer(chunk), type(None), seconds)

@@ -131,6 +131,7 @@ class Following:
             return entry
         if (follower := self._follower(entry)).entry.is_announced:
             damage = in_brief(self._scrubs.doubts(entry := follower.entry), "; ")
+            entry = replace(entry, warnings=(*entry.warnings, *_told_aside(follower)))
             return replace(entry, absent=follower.absent, refresh_problem=damage or None)
         entry, clock, now = follower.entry, time.time(), time.monotonic()  # a pause adds to age
         drift = entry.drift[1] if entry.drift[0] == entry.surveys else ""
@@ -154,11 +155,7 @@ class Following:
         if entry.aside[0]:
             told = f"files are set aside until they change or are accepted: {entry.aside[1]}"
             entry = replace(entry, warnings=(*entry.warnings, told))
-        if follower.aside:
-            aside = (
-                f"replicas that the table does not use are set aside: {in_brief(follower.aside)}"
-            )
-            entry = replace(entry, warnings=(*entry.warnings, aside))
+        entry = replace(entry, warnings=(*entry.warnings, *_told_aside(follower)))
         entry = replace(entry, checked=checked, absent=follower.absent)
         return replace(entry, refresh_problem=problem or None)
 
@@ -490,6 +487,11 @@ class Following:
                 f"cannot join to {entry.name}, as {in_brief(found.changed)} has changed: "
                 f"{why or 'it is not yet refreshed'}"
             )
+
+
+def _told_aside(follower: Follower) -> list[str]:
+    told = f"replicas that the table does not use are set aside: {in_brief(follower.aside)}"
+    return [told] if follower.aside else []
 
 
 def _max_age(entry: Entry) -> float:

@@ -8,12 +8,13 @@ once it has been read and has the file's bytes.
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from typing import Any, NamedTuple
 
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.files import set_aside
 from foresum.coordinator.files.listings import Listings, copy_of
 from foresum.coordinator.files.source_state import still_drained
 from foresum.coordinator.pool.workers import Workers
@@ -57,6 +58,7 @@ async def find(
             is_found.set()
 
     asking: asyncio.Future[Any] = asyncio.gather(*map(ask, orders))
+    asking.add_done_callback(lambda done: done.cancelled() or done.exception())
     early: asyncio.Future[Any] = asyncio.ensure_future(is_found.wait())
     try:
         await asyncio.wait([asking, early], return_when=asyncio.FIRST_COMPLETED)
@@ -109,9 +111,9 @@ async def read(workers: Workers, table: Table, copies: list[Copy]) -> None:
 
 
 def corrected(
-    table: Table, places: SourceState, files: Listings, strikes: bool = True
+    table: Table, places: SourceState, files: Listings, sought: Set[str] | None = None
 ) -> tuple[Table, SourceState]:
-    """By what these workers have. Unless it `strikes`, that is only some of it."""
+    """By what these workers have. If only some paths were `sought`, no other is struck."""
     others, changed = unnamed(table, files), dict[int, Chunk]()
     lost = {holder: set(paths) for holder, paths in places.lost.items()}
 
@@ -122,7 +124,10 @@ def corrected(
     differing = set(others)
     for holder, own in files.items():
         intact = {file.path for file in own if (holder, file) not in differing}
-        named = table.originals.get(holder, set()) if strikes else lost.get(holder, set())
+        if sought is None:
+            named = table.originals.get(holder, set())
+        else:
+            named = lost.get(holder, set()).union(p for p in sought if copy_of(table, holder, p))
         lost[holder] = named - intact
     for holder, file in (copy for copy in others if is_same(table, copy)):
         chunk = replicas.with_original(chunk_at(file.path), holder, file)
@@ -158,5 +163,15 @@ def of_watched(name: str, workers: Workers, places: SourceState, why: str | None
     """What an announced table keeps of a survey's state. `why` that survey was stale, if it was."""
     if why or places.doubted:
         raise TableError(f"{name} cannot be announced until this is settled: {why}")
+    if named := set_aside.told(places)[1]:
+        raise TableError(
+            f"{name} cannot be announced while files are set aside: {named}. Delete them, put "
+            "them right or accept them"
+        )
     drained = still_drained(workers, places)
     return SourceState(listed=places.listed, rotten=places.rotten, drained=drained)
+
+
+def as_watched(table: Table, places: SourceState) -> SourceState:
+    """What was deleted until now was only a lost copy, so no worker is a witness of it."""
+    return replace(places, unwatched=sorted(table.holders))

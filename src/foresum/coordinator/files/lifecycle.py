@@ -11,13 +11,16 @@ leaves the file as it is, and makes its table stale until someone says what was 
 | lost | is still counted, but every copy went with a disk |
 | ended | was deleted, or removed by an operator. Its bytes get a tombstone. |
 | given up | was lost or out of sight, and an operator does without it until it turns up |
+| set aside | is not counted, at an operator's word. Its replicas stay until it ends. |
 | none | was not counted, and is not now |
 """
 
 from collections.abc import Mapping, Set
 from typing import Literal, NamedTuple
 
-State = Literal["present", "out of sight", "in doubt", "lost", "ended", "given up", "none"]
+State = Literal[
+    "present", "out of sight", "in doubt", "lost", "ended", "given up", "set aside", "none"
+]
 Fate = Literal["intact", "unseen", "deleted", "overwritten", "vanished", "lost"]
 """What a look shows of an original.
 
@@ -43,11 +46,13 @@ class Record(NamedTuple):
     hash: str | None = None
     """Of the file that is counted there, if one is."""
     keepers: Set[str] = frozenset()
-    """The workers that have replicas of it."""
+    """The workers that have replicas of it, or else of the one that is set aside."""
     doubted_on: str = ""
     """The holder on which it may have been deleted, if it is in doubt."""
     ended: Mapping[str, Set[str]] = {}
     """By hash, the files that have ended there, each with the running workers that saw it go."""
+    aside: str | None = None
+    """The hash of the file that counted there until it was set aside, if one did."""
 
     @property
     def is_doubted(self) -> bool:
@@ -71,6 +76,11 @@ class Facts(NamedTuple):
     """It settles only a doubt that is on record, as nobody has been told of any other."""
     forgotten: Set[str] | None = None
     """If an operator does without what is absent or lost: the absent workers."""
+    sets_aside: bool = False
+    hidden: Mapping[str, Fate] = {}
+    """As `originals`, of the copies that are set aside."""
+    elsewhere: Set[str] = frozenset()
+    """The workers that only other coordinators reach. They are not absent."""
 
     def those(self, *fates: Fate) -> set[str]:
         return {holder for holder, fate in self.originals.items() if fate in fates}
@@ -89,15 +99,63 @@ class Verdict(NamedTuple):
     """The found copies are in one of these two, unless they have ended and are past retention."""
     witnesses: Set[str] = frozenset()
     """The holders that saw the counted bytes go."""
+    hidden: Set[str] = frozenset()
+    """The holders whose copies are set aside from now on."""
+    is_deferred: bool = False
+    """Whether a worker that only other coordinators reach may show it wrong, so that it is void."""
 
 
 def decide(record: Record, facts: Facts) -> Verdict:
     if record.is_doubted and facts.on_doubt == "remove":
         facts = facts._replace(removes=True)
-    holders = {*facts.originals, *record.keepers}
+    holders, hidden = {*facts.originals, *record.keepers}, _still_hidden(facts)
     forgotten = holders.intersection(facts.forgotten or ())
-    verdict = (_in_sight if facts.those("intact") else _out_of_sight)(record, facts, forgotten)
-    return verdict._replace(struck=forgotten.union(verdict.struck))
+    if facts.sets_aside:
+        return Verdict("set aside", set(facts.originals), hidden=hidden | facts.found.keys())
+    if record.hash is None and (record.aside or facts.hidden):
+        verdict = _aside(record, facts, hidden, record.keepers - forgotten)
+    else:
+        verdict = (_in_sight if facts.those("intact") else _out_of_sight)(record, facts, forgotten)
+        verdict = verdict._replace(hidden=hidden)
+    verdict = verdict._replace(struck=forgotten.union(verdict.struck))
+    return verdict._replace(is_deferred=_may_be_refuted(facts, verdict))
+
+
+def _may_be_refuted(facts: Facts, verdict: Verdict) -> bool:
+    """A file that has gone may have been moved to any worker."""
+    has_gone = verdict.state in ("ended", "given up", "in doubt", "lost")
+    is_new = verdict.state in ("ended", "given up") or facts.those("deleted", "vanished")
+    if has_gone and is_new and facts.elsewhere:
+        return True
+    is_changed = verdict.struck or verdict.witnesses or verdict.refused
+    return bool(is_changed) and not facts.those("unseen").isdisjoint(facts.elsewhere)
+
+
+def _still_hidden(facts: Facts) -> set[str]:
+    """A copy that is set aside goes as an original does: by a witness, or an operator's word."""
+    fates, has_gone = facts.hidden, {"deleted", "overwritten"}
+    if facts.removes or (
+        "intact" not in fates.values() and not has_gone.isdisjoint(fates.values())
+    ):
+        return {holder for holder, fate in fates.items() if fate == "intact"}
+    if facts.forgotten is not None:
+        has_gone |= {"lost", "vanished"}
+    kept = {holder for holder, fate in fates.items() if fate not in has_gone}
+    return kept.difference(facts.forgotten or (), facts.found)
+
+
+def _aside(record: Record, facts: Facts, hidden: Set[str], keepers: Set[str]) -> Verdict:
+    """Its bytes stay set aside wherever they turn up at its path. Other bytes are a new file."""
+    found = facts.found
+    same = {holder for holder in found if found[holder] == record.aside and not facts.accepts}
+    others = facts._replace(found={holder: found[holder] for holder in found.keys() - same})
+    verdict = _out_of_sight(record, others, set())._replace(hidden=(hidden := {*hidden, *same}))
+    witnesses = {h for h, fate in facts.hidden.items() if fate in ("deleted", "overwritten")} - same
+    if verdict.admitted:
+        return verdict._replace(witnesses=witnesses)
+    if hidden or (keepers and not (witnesses or facts.removes)):
+        return verdict._replace(state="set aside")
+    return verdict._replace(state="ended" if witnesses or facts.removes else "given up")
 
 
 def _in_sight(record: Record, facts: Facts, _forgotten: Set[str]) -> Verdict:

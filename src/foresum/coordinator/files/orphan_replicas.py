@@ -10,7 +10,6 @@ import asyncio
 import os
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
-from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple, get_args
 
@@ -43,7 +42,7 @@ from foresum.tables.replicas import (
     Replica,
     Trace,
 )
-from foresum.tables.sources.listing import ON_WORKERS, WILDCARD, Walk
+from foresum.tables.sources.listing import ON_WORKERS, WILDCARD, Walk, matches
 from foresum.tables.stores.storage import is_conclusive
 
 
@@ -81,18 +80,14 @@ class Search(NamedTuple):
         The `sure` ones have only just been given up, and were in no doubt.
         """
         paths = ((id, path) for id, path in self.paths.items() if path not in counted)
-        retired = dict[str, Reason](
-            (id, "deleted") for id, p in paths if fnmatchcase(p, waiver.remove)
-        )
+        retired = dict[str, Reason]((id, "deleted") for id, p in paths if matches(p, waiver.remove))
         for id in self.contested:
-            if fnmatchcase(self.paths[id], waiver.accept):
+            if matches(self.paths[id], waiver.accept):
                 retired[id] = "replaced"
         wanted = [
             aside._replace(doubted_on="") if is_kept else aside
             for aside in self.wanted
-            for is_kept in [
-                aside.label.path in sure or fnmatchcase(aside.label.path, waiver.accept)
-            ]
+            for is_kept in [aside.label.path in sure or matches(aside.label.path, waiver.accept)]
             if aside.id not in retired
         ]
         return wanted, retired
@@ -130,10 +125,12 @@ async def search(
     source: str,
     *tables: Table,
     recorded: Mapping[str, Label] = {},
+    kept: Collection[str] = (),
 ) -> Search:
     """On these workers. The last of the `tables` is the one to add to, and follows the others.
 
-    `recorded` is what the ledger says of some replicas' files, by id.
+    `recorded` is what the ledger says of some replicas' files, by id. Those that are `kept` are of
+    files that an operator has set aside.
     """
     table, order = tables[-1], ListReplicas(replicas.family_of(tables[-1].name))
 
@@ -150,7 +147,7 @@ async def search(
     stocks = await asyncio.gather(*map(stock, names := list(names)))
     if not any(stocks):
         return Search([], [], set())
-    named = await asyncio.to_thread(lambda: set[str]().union(*map(replicas.pieces_of, tables)))
+    named = await asyncio.to_thread(lambda: set(kept).union(*map(replicas.pieces_of, tables)))
     held = [(n, r) for n, own in zip(names, stocks, strict=True) for r in own if r.id not in named]
     gone = await Retirements(entries).among(table.name, {replica.id for _, replica in held})
     held = [(name, replica) for name, replica in held if replica.id not in gone]
@@ -204,7 +201,7 @@ def with_doubts(
         chunk.id: label.doubted_on
         for label in labels
         if label.is_doubted and (chunk := table.by_path.get(label.path))
-        if not fnmatchcase(label.path, waiver.accept)
+        if not matches(label.path, waiver.accept)
     }
     return replace(places, doubted=places.doubted | doubted)
 

@@ -10,7 +10,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from foresum.coordinator.files import former_homes, remedies, source_state
+from foresum.coordinator.files import former_homes, remedies, set_aside, source_state
 from foresum.coordinator.files.evidence import Copy, Evidence
 from foresum.coordinator.files.lifecycle import Refusal, Verdict
 from foresum.coordinator.files.listings import Listings, as_listings
@@ -32,6 +32,10 @@ class Outcome:
         self._counted = {p: c for p in verdicts if (c := self._before.by_path.get(p))}
         self._untaken: set[str] = set()
         self.given_up = {path for path, each in verdicts.items() if each.state == "given up"}
+        self.set_aside = {
+            p: c for p, c in self._counted.items() if verdicts[p].state == "set aside"
+        }
+        self.deferred = {path for path, each in verdicts.items() if each.is_deferred}
         self._refused: dict[Copy, Refusal] = {
             (holder, path): why for path, v in verdicts.items() for holder, why in v.refused.items()
         }
@@ -66,7 +70,8 @@ class Outcome:
             now[holder] = [file for file in held.get(holder, ()) if file.path not in gone]
             taken = (path for path in own.new + own.changed if holder in verdicts[path].admitted)
             now[holder] += [evidence.found[path][holder] for path in taken]
-        ended = {p for p, v in verdicts.items() if v.admitted or v.state in ("ended", "given up")}
+        left = "ended", "given up", "set aside"
+        ended = {p for p, v in verdicts.items() if v.admitted or v.state in left}
         pooled = {POOL: [f for f in held[POOL] if f.path not in ended]} if POOL in held else {}
         return now | pooled
 
@@ -135,6 +140,7 @@ class Outcome:
             given_up=former_homes.noted(old, self._before, after, *self._homes(), seen),
             drained=source_state.still_drained(evidence.workers, new),
         )
+        new = self._with_aside(new, after)
         ignored = {
             (holder, path)
             for path, copies in evidence.found.items()
@@ -143,10 +149,50 @@ class Outcome:
         }
         first_new = self._before.next_id
         new = source_state.with_listings(
-            new, evidence.workers, after, seen, first_new, ignored, self._refused
+            new,
+            evidence.workers,
+            after,
+            seen,
+            first_new,
+            ignored,
+            self._refused,
+            evidence.elsewhere,
         )
         new = source_state.with_struck(new, self._before, after, seen)
         return replace(new, loners=sorted(set(new.loners) - self._forgotten))
+
+    def released(self, after: Table) -> dict[str, tuple[Chunk, bool]]:
+        """By path, the files that are set aside no longer, and are not counted again.
+
+        Each comes with whether a witness or an operator has ended it, so that its replicas may go.
+        """
+        found = {}
+        for path, old in self._evidence.places.aside_files.items():
+            verdict, new = self._verdicts[path], after.by_path.get(path)
+            if not has_same_bytes(old, new) if new else verdict.state in ("ended", "given up"):
+                found[path] = old, verdict.state == "ended" or bool(verdict.witnesses)
+        return found
+
+    def _with_aside(self, places: SourceState, after: Table) -> SourceState:
+        evidence, stamps = self._evidence, defaultdict[str, dict[str, int]](dict)
+        missed = defaultdict[str, list[str]](list)
+        for path, verdict in self._verdicts.items():
+            for holder in verdict.hidden:
+                file = evidence.found.get(path, {}).get(holder)
+                stamps[holder][path] = file.stamp if file else evidence.places.aside[holder][path]
+                fate = "intact" if file else evidence.hidden[path][holder]
+                was_missed = path in evidence.places.aside_missed.get(holder, ())
+                if fate in ("lost", "vanished") or (fate == "unseen" and was_missed):
+                    missed[holder].append(path)
+        gone, files = self.released(after).keys(), dict[str, Chunk]()
+        for path, chunk in (evidence.places.aside_files | self.set_aside).items():
+            if path not in gone:
+                files[path] = chunk = replicas.with_piece(after.name, chunk)
+                if self._forgotten.intersection(chunk.holders):
+                    files[path] = replicas.with_holders(chunk, self._forgotten)
+        missing = {holder: sorted(paths) for holder, paths in missed.items()}
+        places = replace(places, aside=dict(stamps), aside_missed=missing, aside_files=files)
+        return set_aside.without_counted(places, after)
 
     def told_refused(self, counted: Collection[str] = ()) -> tuple[list[str], list[str]]:
         """Of the copies that are left out, and of those beside which a file is `counted`.
@@ -195,7 +241,8 @@ class Outcome:
     def _homes(self) -> tuple[dict[str, set[str]], dict[str, set[str]]]:
         """By holder, the paths of the originals that may yet return, and of those that have."""
         evidence = self._evidence
-        struck = {holder: set(paths) for holder, paths in evidence.checked.lost.items()}
+        counted = self._before.by_path
+        struck = {h: {p for p in own if p in counted} for h, own in evidence.checked.lost.items()}
         for path, chunk in self._counted.items():
             for holder in self._forgotten.intersection(chunk.holders):
                 struck.setdefault(holder, set()).add(path)

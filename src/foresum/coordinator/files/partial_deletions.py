@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.coordinator.files.tombstones import has_same_bytes
 from foresum.model.catalog.entry import PartialDeletion, SourceState
 from foresum.model.table import Table
 
@@ -25,9 +26,10 @@ def noted(
 ) -> SourceState:
     """`deleted` has the chunks that have just lost an original so, each with its holder."""
     known = {
-        id: own
+        new.id: own
         for id, own in places.partly_deleted.items()
-        if id in after.by_id and not _has_original(after, id, own.holder)
+        if (old := before.by_id.get(id)) and (new := after.by_path.get(old.path))
+        if has_same_bytes(old, new) and not _has_original(after, new.id, own.holder)
     }
     known |= {id: PartialDeletion(at) for id, at in deleted.items() if id not in known}
     known = {id: own for id, own in known.items() if id not in places.doubted}

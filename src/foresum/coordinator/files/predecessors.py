@@ -8,7 +8,6 @@ without.
 import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from fnmatch import fnmatchcase
 from math import inf
 from time import time
 
@@ -22,7 +21,7 @@ from foresum.model.errors import TableError
 from foresum.model.messages.api import Waiver
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import BeginsWith, Label, ListReplicas, Replica, copying_seconds
-from foresum.tables.sources.listing import as_listed
+from foresum.tables.sources.listing import as_listed, matches
 
 
 async def refuse_unwitnessed(
@@ -94,7 +93,7 @@ def _lacked(
         for id, label in labels.items()
         if not is_unchanged(table.by_path.get(label.path), label)
         and not has_expired(label)
-        and not fnmatchcase(label.path, waiver.accept)
+        and not matches(label.path, waiver.accept)
         and not any(stone.is_of(label) for stone in stones.get(label.path, ()))
         and orphan_replicas.lists(new.source, label.path)
         and not is_renamed(label)

@@ -21,7 +21,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.files import partial_deletions, remedies, set_aside
+from foresum.coordinator.files import partial_deletions, remedies
 from foresum.coordinator.files.evidence import Evidence, Terms
 from foresum.coordinator.files.lifecycle import decide
 from foresum.coordinator.files.listings import (
@@ -35,7 +35,7 @@ from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.files.tombstones import Witnesses
 from foresum.coordinator.files.worker_calls import CALL_SECONDS, ask_each
-from foresum.coordinator.pool.workers import Workers
+from foresum.coordinator.pool.workers import Workers, cut_off
 from foresum.coordinator.synopses.pack_holders import ask_all
 from foresum.engine import Engine, quote
 from foresum.model.catalog.entry import SourceState
@@ -91,11 +91,13 @@ class Surveyed(NamedTuple):
     """Whether it has lost rows that may now be in a file that it left out, or has gained rows
     that may be those of a chunk that it kept for such a file, as when a log is rotated."""
     given_up: Collection[str] = ()
-    """The paths that an operator has given up for lost. Nobody deleted those files."""
+    """The paths that an operator has given up for lost or set aside. Nobody deleted those files."""
     is_overtaken: bool = False
     witnesses: Witnesses = {}  # noqa: RUF012
     retired: Mapping[str, Reason] = {}
-    """The replicas that were set aside, and that an operator has given up."""
+    """The replicas that no table named, and whose files have ended."""
+    released: Collection[Chunk] = ()
+    """The files that were set aside, and are gone."""
 
     @property
     def problem(self) -> str | None:
@@ -150,7 +152,11 @@ async def resurvey(
     """
     seen, listed = looks.seen, {*looks.seen, *listed}
     forgotten = expected(source, previous, places) - listed if terms.waiver.forget_absent else None
-    outcome = await _judge(evidence := Evidence(workers, previous, places, looks, terms, forgotten))
+    elsewhere = workers.elsewhere() if source.startswith(ON_WORKERS) else frozenset()
+    workers.require_reach(forgotten or ())
+    evidence = Evidence(workers, previous, places, looks, terms, forgotten, elsewhere)
+    if (outcome := await _judge(evidence)).deferred:
+        raise cut_off(elsewhere)
 
     struck = await asyncio.to_thread(outcome.without_struck)
     facts = evidence.fates, outcome.listings, terms, is_hasty, _declared(seen), busy
@@ -175,6 +181,7 @@ async def resurvey(
     unsure += _told_untaken(places, seen, workers.live)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
+    released = outcome.released(table).values()
     surveyed = Surveyed(
         table,
         places,
@@ -182,16 +189,15 @@ async def resurvey(
         unsure + found.unsure,
         is_settling=is_settling and found.uncounted.isdisjoint(busy),
         is_partial=bool((found.uncounted and gone) or (found.outlived and gained)),
-        given_up=outcome.given_up,
+        given_up={*outcome.given_up, *outcome.set_aside},
         is_overtaken=found.is_overtaken,
         witnesses=outcome.witnesses,
+        retired={chunk.piece: "deleted" for chunk, has_ended in released if has_ended},
+        released=[chunk for chunk, _ in released],
     )
     is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen) or places.lost)
     confined = digest(surveyed.problem or "") if is_confined else 0
-    aside = {
-        h: own for h, own in set_aside.still(places, seen).items() if h not in (forgotten or ())
-    }
-    return surveyed._replace(places=replace(places, confined=confined, aside=aside))
+    return surveyed._replace(places=replace(places, confined=confined))
 
 
 class Change(NamedTuple):

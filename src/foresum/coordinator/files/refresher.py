@@ -48,11 +48,11 @@ from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.synopses.synopsis import Synopsis
-from foresum.model.table import READER_EDITION, Table
+from foresum.model.table import READER_EDITION, Chunk, Table
 from foresum.tables import ON_WORKERS, amending, duplicates, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
-from foresum.tables.replicas import Label
+from foresum.tables.replicas import Label, Reason
 from foresum.tables.stores import s3
 
 MOST_WARNINGS = 10
@@ -249,7 +249,8 @@ class Refresher:
         facts = self._workers, self._entries
         while True:
             table, places = await self.table(entry), await self.places(entry)
-            found = await orphan_replicas.search(*facts, names, entry.source, table)
+            kept = set_aside.pieces_in(places)
+            found = await orphan_replicas.search(*facts, names, entry.source, table, kept=kept)
             if not found.keepers:
                 return entry, found, set()
             newest, _ = await self._entries.require(entry.name)
@@ -260,7 +261,8 @@ class Refresher:
                 continue
             if entry.pinned or entry.is_announced or not found.wanted:
                 return entry, found, _told(entry, found, {a.label.path for a in found.wanted})
-            found = await orphan_replicas.search(*facts, self._workers.live, entry.source, table)
+            live = self._workers.live
+            found = await orphan_replicas.search(*facts, live, entry.source, table, kept=kept)
             screen = await self.histories.screen(entry.name, entry.source, table)
             after, places, lacking = await orphan_replicas.take_back(
                 self._workers, entry.source, table, places, found.wanted, screen
@@ -282,9 +284,9 @@ class Refresher:
         if not source.startswith(ON_WORKERS):
             return found
         workers, table, places = self._workers, found.table, found.places
-        aside = await orphan_replicas.search(
-            workers, self._entries, places.listed, source, *earlier, table, recorded=recorded
-        )
+        facts = workers, self._entries, places.listed, source
+        kept = {*set_aside.pieces_in(places, terms.waiver.accept), *found.retired}
+        aside = await orphan_replicas.search(*facts, *earlier, table, recorded=recorded, kept=kept)
         table = table if earlier else replicas.with_chunks(table, aside.twins)
         wanted, retired = aside.as_waived(terms.waiver, earlier[0].by_path if earlier else (), sure)
         if wanted:
@@ -297,6 +299,7 @@ class Refresher:
         if not table.chunks:
             raise reconcile.no_files(source)
         unsure = dict.fromkeys(found.unsure + remedies.for_doubted(table, places))
+        places, retired = set_aside.without_counted(places, table), {**found.retired, **retired}
         return found._replace(table=table, places=places, unsure=list(unsure), retired=retired)
 
     async def first_version(self, blank: Entry, screen: Screen, waiver: Waiver) -> Entry:
@@ -424,22 +427,21 @@ class Refresher:
         doubted = {table.by_id[id].path for id in places.doubted if id in table.by_id}
         await reconcile.await_workers(self._workers, ())
         places = await set_aside.as_waived(self.looker, source, table, places, terms.waiver)
-        if terms.waiver.set_aside:
-            terms = dataclasses.replace(
-                terms, removed={*terms.removed, *set_aside.paths_in(places)}
-            )
+        retired, released = dict[str, Reason](), list[Chunk]()
         for _ in range(MOST_LISTINGS):
             await reconcile.await_workers(self._workers, ())
             looks = await self.looker.look_thoroughly(source, places)
             found = await reconcile.resurvey(self._workers, source, table, places, looks, (), terms)
             given_up.update(found.given_up)
             witnesses.update(found.witnesses)
+            retired, released = {**retired, **found.retired}, [*released, *found.released]
             if not found.is_overtaken:
                 break
             table, places = found.table, found.places
         if given_up:  # they may have replicas that the table had yet to name
             first = replace(first, chunks=[c for c in first.chunks if c.path not in given_up])
         found = found._replace(given_up=given_up, witnesses=witnesses)
+        found = found._replace(retired=retired, released=released)
         return await self._with_reclaimed(source, found, terms, first, sure=given_up - doubted)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
@@ -534,9 +536,11 @@ class Refresher:
         }
         facts = before, after, found.witnesses, sure, is_announced
         rows = await asyncio.to_thread(tombstones.between, *facts)
+        released = (tombstones.rows_of(chunk, {}, {}) for chunk in found.released)
+        rows = np.concatenate([rows, *released]) if before.is_local else rows
         new = [after.by_id[id] for id in after.everything - before.everything if after.is_local]
         sight = forgetting.sight_after(places, found.places) if before.is_local else Sight()
-        reasons |= found.retired
+        reasons |= found.retired if before.is_local else {}
         return await self._retired.adding(before.name, reasons, rows, new, sight)
 
     async def _load_places(self, blob: str) -> SourceState:

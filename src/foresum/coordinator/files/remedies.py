@@ -11,6 +11,7 @@ from foresum.model.table import Table
 
 Lost = dict[str, dict[str, str]]
 """As `SourceState.lost`."""
+REFRESH = "foresum tables refresh"
 REFUSALS: dict[Refusal, str] = {
     "returned": "had left the table, and is back",
     "untraced": "may have left the table during that worker's long absence",
@@ -103,6 +104,17 @@ def for_unclaimed(table: str, lacking: Collection[str], contested: Collection[st
     return told
 
 
+def for_add(problem: str) -> str:
+    """As an add that it fails must tell a table's problem, as there is then none to refresh."""
+    causes = problem.split("; ")
+    own = [each.partition(" (")[0] if REFRESH in each else each for each in causes]
+    advice = (
+        " (delete those copies or, to count them, pass --accept GLOB to this add. Or add the table "
+        "as a watched one, settle this, and then alter it)"
+    )
+    return "; ".join(own) + advice * (own != causes)
+
+
 def for_denied(denials: Mapping[tuple[str, str], str]) -> list[str]:
     paths = defaultdict(list)
     for (holder, path), why in denials.items():
@@ -112,7 +124,7 @@ def for_denied(denials: Mapping[tuple[str, str], str]) -> list[str]:
 
 
 def _refresh(table: str, *options: str) -> str:
-    return f"`{shlex.join(['foresum', 'tables', 'refresh', table, *options])}`"
+    return f"`{REFRESH} {shlex.join([table, *options])}`"
 
 
 def _for_first(table: str, option: str, paths: Collection[str]) -> str:

@@ -35,6 +35,7 @@ def with_listings(
     first_new: int = 0,
     ignored: Collection[tuple[str, str]] = (),
     refused: Collection[tuple[str, str]] = (),
+    elsewhere: Collection[str] = (),
 ) -> SourceState:
     """With what these holders have listed, and how that differs from the table.
 
@@ -58,11 +59,13 @@ def with_listings(
     examined |= {h: id for h in seen if seen[h].is_whole and (id := stint_of(workers, h))}
     last = max(places.restarts.values(), default=0)
     restarts = {h: last + 1 for h, id in examined.items() if places.examined.get(h, id) != id}
-    absent = (h for h, id in examined.items() if h not in seen and stint_of(workers, h) != id)
+    unseen = examined.keys() - seen.keys() - (set(elsewhere) - places.absent_since.keys())
+    absent = (holder for holder in sorted(unseen) if stint_of(workers, holder) != examined[holder])
     with_folder = {*places.with_folder} - seen.keys() | {h for h in seen if seen[h].has_folder}
     return replace(
         places,
         with_folder=sorted(with_folder),
+        unwatched=[holder for holder in places.unwatched if holder not in seen],
         digests=digests,
         pending={holder: paths for holder, paths in pending.items() if paths},
         lost={holder: tops for holder, tops in lost.items() if tops},

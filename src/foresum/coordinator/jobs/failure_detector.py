@@ -18,7 +18,8 @@ the rest (see `ledger.pace`). One that a majority has named for a while is *slow
 leadership of etcd, clients go elsewhere, and it may lose its jobs. It still votes and answers.
 
 It can also be cut off from some workers. Each beat counts its writer's, and one that has long had
-fewer than another leaves that one the repairs, and any job that waits for a file's holder.
+fewer than another leaves that one the repairs, and any job that waits for a file's holder. A beat
+names them too whenever they have changed, so that none passes for absent which another reaches.
 """
 
 import asyncio
@@ -43,7 +44,7 @@ from foresum.system import fair_timeout
 from foresum.wire import Channel, Ping
 from foresum.wire.tls import node_context
 
-BEAT = "cluster/beat/"
+BEAT, REACH = "cluster/beat/", "cluster/reach/"
 BEAT_SECONDS = 0.5
 FAILOVER_SECONDS = 4 * BEAT_SECONDS
 FORGIVEN, MOST_DOUBLINGS = 3, 4
@@ -180,7 +181,19 @@ class FailureDetector:
         tls = node_context(config.certificates, server=False)
         self._peers = {m.name: Channel(m.address, tls) for m in config.coordinators if m != me}
         self._own_beat = -inf
+        self._mirror, self._reach = mirror, dict[str, tuple[int, frozenset[str]]]()
         mirror.listeners.append(self._follow)
+        workers.reached_by_others = self._reached_by_others
+
+    def _reached_by(self, name: str) -> frozenset[str]:
+        if (record := self._mirror.records.get(REACH + name)) is None:
+            return frozenset()
+        if self._reach.get(name, (None,))[0] != record.revision:
+            self._reach[name] = record.revision, decode(record.value, frozenset[str])
+        return self._reach[name][1]
+
+    def _reached_by_others(self) -> list[frozenset[str]]:
+        return [self._reached_by(name) for name in self.verdicts.fit if name != self._me]
 
     @property
     def fit(self) -> list[str]:
@@ -225,9 +238,12 @@ class FailureDetector:
             if pace := self._pace:
                 slow = frozenset(pace.slow(self.verdicts.ailing))
                 beat = replace(beat, slow=slow, vitals=pace.vitals, lag=median(lags))
+            put = {BEAT + self._me: encode(beat)}
+            if self._workers.live.keys() != self._reached_by(self._me):
+                put[REACH + self._me] = encode(sorted(self._workers.live))
             with suppress(Unavailable, TimeoutError):
                 async with fair_timeout(BEAT_SECONDS):
-                    await self._ledger.commit({}, {BEAT + self._me: encode(beat)})
+                    await self._ledger.commit({}, put)
             due = max(due, time.monotonic())
             await asyncio.sleep(due - time.monotonic())
             lags.append(time.monotonic() - due)

@@ -9,12 +9,13 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from itertools import count, islice
 
 from cachetools import LRUCache
 
+from foresum.model.errors import Unavailable
 from foresum.model.machine import Hello
 from foresum.synopses.samples.calls import Stock, TakeStock
 from foresum.wire import Link, Ping
@@ -45,6 +46,11 @@ class Worker:
         return self.missed <= 1
 
 
+def cut_off(names: Collection[str]) -> Unavailable:
+    more = f" and {len(names) - 1} more" * (len(names) > 1)
+    return Unavailable(f"this coordinator cannot reach {min(names)}{more}, which another can")
+
+
 class Workers:
     def __init__(self) -> None:
         self.live: dict[str, Worker] = {}
@@ -55,12 +61,23 @@ class Workers:
         self.spent = defaultdict[str, float](float)
         """By a table's lineage, what builds have cost and is yet to be booked."""
         self.on_join: list[Callable[[Worker], object]] = []
+        self.reached_by_others: Callable[[], list[frozenset[str]]] = list
+        """The workers of each other fit coordinator."""
         self._silent_turns = 0
         """Since any worker answered. A busy loop takes fewer turns, and so blames no worker."""
 
     @property
     def any_answer(self) -> bool:
         return bool(self.live) and self._silent_turns < 1.5 * TURNS
+
+    def elsewhere(self) -> frozenset[str]:
+        """Those that only other coordinators reach. Such a worker is out of sight, not absent."""
+        return frozenset[str]().union(*self.reached_by_others()).difference(self.live)
+
+    def require_reach(self, names: Collection[str] | None = None) -> None:
+        """Raises `Unavailable` if one of these, or else any, is `elsewhere`."""
+        if lacking := self.elsewhere() if names is None else self.elsewhere().intersection(names):
+            raise cut_off(lacking)
 
     def charge(self, lineage: str, seconds: float) -> None:
         """For so much time at full speed, on the pool's mix of machines."""

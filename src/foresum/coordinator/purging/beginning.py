@@ -253,7 +253,7 @@ class Beginning:
 
     async def _taken(self, old: Entry) -> tuple[Table, SourceState]:
         table, places = await self.refresher.table(old), await self.refresher.places(old)
-        if places.aside:
+        if places.aside or places.aside_files:
             raise TableError(
                 f"cannot purge {old.name} while files that are set aside may have erased rows: "
                 f"{old.aside[1]}. Delete them, put them right or accept them"

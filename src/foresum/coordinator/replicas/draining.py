@@ -84,6 +84,7 @@ async def untaken(catalog: Catalog, name: str, tables: Iterable[Entry], age: flo
         if (seen := looks.seen.get(name)) is None or seen.doubt:
             left.awaited.append(f"the files of {entry.source}, which cannot be listed")
             continue
+        left.stuck.extend(f"{path} (set aside: accept it or delete it)" for path in seen.aside)
         found = differences(table := await refresher.table(entry), name, seen)
         ages = (seen.clock - at / 1e9 for c in table.chunks for h, at, _ in c.copies if h == name)
         if any(0 <= each < min(age, QUIET_SECONDS) for each in ages):

@@ -22,6 +22,7 @@ from cachetools import TTLCache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.files import copy_records
 from foresum.coordinator.files.losses import joined
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements
@@ -34,6 +35,7 @@ from foresum.coordinator.replicas import draining
 from foresum.coordinator.replicas.copy_counts import Pool, Reckoning, Short, reckon
 from foresum.coordinator.replicas.drain_proofs import Vouching
 from foresum.coordinator.replicas.members import Member
+from foresum.coordinator.replicas.originals import Originals
 from foresum.coordinator.replicas.strays import Sweeper
 from foresum.coordinator.replicas.surplus import Surplus
 from foresum.coordinator.restoring import CLOSED, RESTORED
@@ -121,7 +123,8 @@ class FileRepair:
         self._ends: dict[str, float] = {}
         """By family, the earliest time for a new label."""
         self._sweeper = Sweeper(entries, mirror, workers)
-        self._surplus = Surplus(mirror, workers, self._members)
+        self._surplus = Surplus(mirror, workers, self._members, catalog.refresher.table)
+        self.originals = Originals(catalog.refresher, self._tables, self._members, self._surplus)
         self._vouching = Vouching(self._members, self._surplus)
         self._standing, self._judged = draining.Standing(-inf, [], {}, False), asyncio.Event()
         self._asked: dict[str, float] = {}
@@ -216,6 +219,7 @@ class FileRepair:
         return any(name in table.holders for table in tables)
 
     async def run(self) -> None:
+        self._surplus.proofs.start(self.originals.run())
         try:
             while True:
                 self._wake.clear()
@@ -241,6 +245,9 @@ class FileRepair:
         began, tables = time.monotonic(), self._tables()
         if (lineages := {entry.lineage for entry in tables}) - self._lineages:
             self._restock(self._members)  # an add may have had replicas copied
+        for entry in tables:
+            with suppress(Error):  # which its reckoning tells of
+                await self.originals.recall(entry)
         self._lineages, pool = lineages, await self._pool()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
         short, later, is_recorded = list[Short](), set[str](), True
@@ -359,7 +366,7 @@ class FileRepair:
         return last[1]
 
     async def _record(self, entry: Entry, found: Reckoning, pool: Pool, is_copying: bool) -> bool:
-        """False if the table has yet to name some of its replicas, as when a survey came first."""
+        """False if the table has yet to name some of its replicas."""
         refresher = self._catalog.refresher
         self._restock(await self._surplus.shed(entry, found))
         table, places = await refresher.table(entry), await refresher.places(entry)
@@ -388,12 +395,13 @@ class FileRepair:
         }
         places = replace(places, lost=joined(still_lost, lost), pending=places.pending | pending)
         places = replace(places, rotten=found.rotten, drained=drained)
-        async with refresher.turn(entry.name):
-            new = await refresher.amend(entry, with_chunks(table, found.changed), places)
+        ours = copy_records.State(with_chunks(table, found.changed), places)
+        async with self._catalog.announcer.turn(entry.lineage), refresher.turn(entry.name):
+            _, is_whole = await copy_records.record(refresher, self._entries, entry, ours)
         if lost or found.regained:
             self._catalog.following.suspect(entry.lineage)
         self._wake.set()
-        return new is not None
+        return is_whole
 
     def _restock(self, names: Iterable[str]) -> None:
         """Have these workers asked again."""

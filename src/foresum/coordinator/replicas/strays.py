@@ -14,7 +14,8 @@ A replica may be the last copy of a file, so it goes only for a reason that name
 A restored record knows nothing of what happened after its backup. So a restored `Retired` removes
 none, and a restored purge leaves each replica that `outlives` it, unless its file was deleted.
 
-Any other stays where it is, *set aside*, until a table takes it back: see `orphan_replicas`.
+Any other stays where it is, *set aside*, until a table takes it back: see `orphan_replicas`. Only
+a record removes that of a file which an operator has set aside.
 """
 
 import asyncio
@@ -33,6 +34,7 @@ from foresum.coordinator.files.history import Histories
 from foresum.coordinator.files.orphan_replicas import covers, is_settled, trace
 from foresum.coordinator.files.remedies import in_brief
 from foresum.coordinator.files.retired_replicas import Retirements
+from foresum.coordinator.files.set_aside import pieces_in
 from foresum.coordinator.files.tombstones import has_same_bytes
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.replicas.purge_exceptions import later_than, spared
@@ -121,13 +123,18 @@ class Sweeper:
         fates = await trace(self._workers, {r.id: r.label for _, r in rest if r.label})
         held = {r.id for stock in stocks.values() for r in stock if not r.is_rotten}
         known, aside, self.is_waiting = _names(mirror.records), defaultdict(list), False
+        places = {
+            family: await entries.load(entry.places, SourceState) if entry.places else SourceState()
+            for family, (entry, _, _) in owners.items()
+        }
+        kept = set[str]().union(*map(pieces_in, places.values()))
         for name, replica in rest:
             patience = seconds if replica.family in owners else dropped_seconds
             fate, owner = fates.get(replica.id, "unknown"), owners.get(replica.family)
             may_be_announced = bool(owner and owner[0].is_announced)
             patience = UNANNOUNCED_SECONDS if may_be_announced else patience
             is_spare = is_settled(fate, replica.label, owner[1] if owner else None)
-            if not (is_spare or _has_twin(replica, owners, held)):
+            if replica.id in kept or not (is_spare or _has_twin(replica, owners, held)):
                 aside[name].append(replica)
             elif fate != "deleted" and now < self._unnamed_since[replica.id] + patience:
                 self.is_waiting |= not may_be_announced
@@ -141,17 +148,14 @@ class Sweeper:
         for entry, _, chunks in owners.values():
             if back := await Retirements(entries).among(entry.name, held & chunks.keys()):
                 await Retirements(entries).revoke(entry, back)
-        labelled = await self._label(stocks, owners)
+        labelled = await self._label(stocks, owners, places)
         return labelled | {name for name in verdicts if verdicts[name]}
 
-    async def _label(self, stocks: Stocks, owners: Mapping[str, Owner]) -> set[str]:
+    async def _label(
+        self, stocks: Stocks, owners: Mapping[str, Owner], places: Mapping[str, SourceState]
+    ) -> set[str]:
+        """An announced file's has no folders, so that no deletion passes for its end."""
         labels = defaultdict[str, dict[str, Label]](dict)
-        places = {
-            family: await self._entries.load(entry.places, SourceState)
-            if entry.places
-            else SourceState()
-            for family, (entry, _, _) in owners.items()
-        }
         ends: dict[str, float] = {}
         for name, replica in ((n, each) for n in stocks for each in stocks[n]):
             is_full = len(labels.get(name, ())) >= MOST_LABELS
@@ -161,6 +165,8 @@ class Sweeper:
             if chunk := chunks.get(replica.id):
                 homes = set(chunk.holders[: len(chunk.stamps)])
                 is_true = old and (set(old.homes), old.content) == (homes, chunk.content)
+                if old and entry.is_announced and any(home.folders for home in old.homes.values()):
+                    is_true = False
                 added = entry.added or 0.0
                 is_current = old and old.chunk == chunk.id and old.counted >= added
                 if old is None or old.is_passed_over or not (is_true and is_current):

@@ -5,7 +5,7 @@ A file's copies are read together, and that proves them for the next round alone
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from math import inf
 
 from cachetools import TTLCache
@@ -18,19 +18,27 @@ from foresum.ledger import Mirror
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode
 from foresum.model.errors import ChunkError, Error
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, Table
 from foresum.system import Background
-from foresum.tables.replicas import Prove, copying_seconds
+from foresum.tables.replicas import Prove, copying_seconds, with_piece
 
 SPOILT_SECONDS = 600.0
-"""An original that has failed its proof is taken to be damaged for so long."""
+"""An original that has failed its proof is taken to be damaged for so long, unless a table has
+that on record: see `originals`."""
 MOST_PROOFS = 64
 Witnesses = frozenset[Member]
 log = logging.getLogger(__name__)
 
 
 class Surplus:
-    def __init__(self, mirror: Mirror, workers: Workers, members: Mapping[str, Member]) -> None:
+    def __init__(
+        self,
+        mirror: Mirror,
+        workers: Workers,
+        members: Mapping[str, Member],
+        table_of: Callable[[Entry], Awaitable[Table]],
+    ) -> None:
+        self._table_of = table_of
         self._mirror, self._workers, self._members = mirror, workers, members
         self._proved: dict[str, dict[str, Witnesses]] = {}
         """By lineage and id, those whose copies have been found sound since its last round."""
@@ -53,17 +61,30 @@ class Surplus:
             if self._busy.isdisjoint(members) and all(m.worker.is_answering for m in members):
                 self._busy |= members
                 self.proofs.start(self._prove_all(entry.lineage, members, chunks[:MOST_PROOFS]))
+        chunks = [found.witnesses[id][0] for id in found.witnesses.keys() - unproved]
+        free = await self._unchanged(entry, chunks) if chunks else set()
         verdicts: strays.Verdicts = {
-            name: dict.fromkeys(ids - unproved, "surplus")
+            name: dict.fromkeys(ids & free, "surplus")
             for name, ids in found.spare.items()
-            if ids - unproved
+            if ids & free
         }
         if verdicts:
-            await self._mirror.sync()
-            record = self._mirror.records.get(key_of(entry.name))
-            if record and decode(record.value, Entry).table == entry.table:
-                await strays.remove(self._workers, verdicts)
+            await strays.remove(self._workers, verdicts)
         return set(verdicts)
+
+    async def _unchanged(self, entry: Entry, chunks: list[Chunk]) -> set[str]:
+        """The replicas' ids of those that the newest version has with just the same holders."""
+        await self._mirror.sync()
+        record = self._mirror.records.get(key_of(entry.name))
+        newest = decode(record.value, Entry) if record else None
+        if newest is None or (newest.lineage, newest.copies) != (entry.lineage, entry.copies):
+            return set()
+        if newest.table == entry.table:
+            return {chunk.piece for chunk in chunks}
+        table = await self._table_of(newest)
+        now = await asyncio.to_thread(lambda: [table.by_id.get(chunk.id) for chunk in chunks])
+        pairs = zip(chunks, now, strict=True)
+        return {old.piece for old, new in pairs if new and with_piece(entry.name, new) == old}
 
     async def prove(self, member: Member, chunk: Chunk) -> bool:
         name = member.worker.hello.name
@@ -77,6 +98,7 @@ class Surplus:
         except Error:
             pass  # it is asked again
         else:
+            self.spoilt.pop((chunk.piece, name), None)
             return True
         return False
 

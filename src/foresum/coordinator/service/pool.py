@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.jobs.failure_detector import FailureDetector
 from foresum.coordinator.jobs.service import Jobs
@@ -93,7 +95,7 @@ class PoolAnswers:
             service.GetHealth: lambda _, __: self.health(),
             service.RequireQuorum: self._require_quorum,
             service.AwaitDetour: self._await_detour,
-            service.GetPool: lambda _, __: self.pool(),
+            service.GetPool: self._get_pool,
             service.DrainWorker: self._drain,
         }
 
@@ -127,6 +129,11 @@ class PoolAnswers:
             absent=tuple(sorted(seen - self.workers.live.keys())),
         )
 
+    async def _get_pool(self, _: Visit, ask: service.GetPool) -> PoolInfo:
+        info, view = await self.pool(), self.store.mirror.records
+        may_see = ask.caller.manages_cluster
+        return replace(info, drains=drains.asked(view, self.workers)) if may_see else info
+
     async def _require_quorum(self, _: Visit, ask: service.RequireQuorum) -> None:
         is_crowded = ask.is_crowded or self.jobs.is_crowded
         if not await self.quorum.is_reached(is_hurried=True, is_crowded=is_crowded):
@@ -145,5 +152,7 @@ class PoolAnswers:
     async def _drain(self, _: Visit, ask: service.DrainWorker) -> None:
         self.access.require_operator(ask.caller, "drain a worker")
         if (worker := self.workers.live.get(ask.name)) is None:
+            self.workers.require_reach([ask.name])
             raise NotFound(f"no worker named {ask.name} is connected")
+        await drains.note_asked(self.store.mirror, worker.hello)
         await worker.link.call(Drain(), type(None), SECONDS)

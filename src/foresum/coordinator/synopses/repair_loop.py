@@ -85,15 +85,17 @@ class Rounds(ABC):
         while True:
             self._wake.clear()
             leaving, busy, began = dict(self._leaving), set[str](), time.process_time()
+            has_failed = False
             for entry in self._tables() if self._is_in_charge() else ():
                 try:
                     busy |= await self.repair(entry)
                 except Exception as error:  # one table must not stop the others' repair
                     name, is_bug = entry.name, not isinstance(error, Error)
+                    has_failed |= not (is_bug or isinstance(error, NotFound))  # it may pass
                     log.warning(
                         "cannot repair the synopses of %s: %s", name, error, exc_info=is_bug
                     )
-            for name in leaving.keys() - busy:
+            for name in () if has_failed else leaving.keys() - busy:
                 leaving[name].set()
             with suppress(TimeoutError):
                 pause = min(ROUND_SECONDS + 9 * (time.process_time() - began), GONE_SECONDS)

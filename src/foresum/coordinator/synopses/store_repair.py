@@ -45,9 +45,10 @@ class StoreRepair(Rounds):
         self._pinned, self._store, self._retry_at = pinned, store, 0.0
 
     async def repair(self, entry: Entry) -> set[str]:
-        is_able = self._store.url and entry.synopsis and time.monotonic() >= self._retry_at
-        if not (is_able and (facts := self._news(entry)) and entry.synopsis):
+        if not (self._store.url and entry.synopsis and (facts := self._news(entry))):
             return set()
+        if time.monotonic() < self._retry_at:  # the store may lack any worker's pieces
+            return set(self._leaving)
         synopsis = await self._entries.load(entry.synopsis, Synopsis)
         holdings = Holdings.of([synopsis])
         try:

@@ -29,6 +29,7 @@ from foresum.model.table import Chunk
 from foresum.tables.replicas import copying_seconds, wanted
 from foresum.tables.safety import Safety
 
+Kept = tuple[Work, FirstCopies]
 KEPT_WORK = 256, 60.0
 """How many, and for how many seconds."""
 LOOK_SECONDS, REPAIR_SECONDS = 0.1, 120.0
@@ -46,7 +47,7 @@ class Announcer:
         self._entries, self._refresher, self._safety = entries, refresher, safety
         self._workers, self._view = refresher.looker.workers, view
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
-        self._fenced: TTLCache[tuple[str, str], tuple[Work, FirstCopies]] = TTLCache(*KEPT_WORK)
+        self._fenced: TTLCache[tuple[str, str], Kept] = TTLCache(*KEPT_WORK)
         """By call and lineage, for the next attempt. Other writers' calls must not starve one."""
 
     async def announce(self, attempt: Attempt, name: str, asked: Announcement) -> Entry | None:
@@ -63,21 +64,28 @@ class Announcer:
         if not (asked.paths or asked.remove):
             raise TableError("name the files to announce, or to remove")
         kept = self._fenced.pop(key := (attempt.place[0], entry.lineage), None)
-        work, copies = kept or (Work(), FirstCopies(self._workers, self._view))
         try:
-            if work.files is None:
-                table = await self._refresher.table(entry)
-                terms = await self._refresher.terms(entry, NO_WAIVER)
-                work.files = await announcements.locate(self._workers, entry, table, asked, terms)
-            with noticing(self._workers, secrets.token_hex(8), entry.source, work.files) as tell:
+            work, copies = kept = kept or await self._begin(entry, asked)
+            holders = [holder for holder, own in work.files.items() if own]
+            with noticing(self._workers, secrets.token_hex(8), entry.source, holders) as tell:
                 tell()
                 await self._commit(attempt, entry, asked, work, copies)
         except Fenced:
-            self._fenced[key] = work, copies
+            self._fenced.update({key: kept} if kept else {})
             raise
         except NotFound:  # a version's blobs are swept soon after another has taken its place
             if (await self._entries.require(name))[0].survey == entry.survey:
                 raise
+
+    async def _begin(self, entry: Entry, asked: Announcement) -> Kept:
+        table = await self._refresher.table(entry)
+        facts = entry, table, asked, await self._refresher.terms(entry, NO_WAIVER)
+        work = await announcements.locate(self._workers, self._entries, *facts)
+        return work, FirstCopies(self._workers, self._view)
+
+    def turn(self, lineage: str) -> asyncio.Lock:
+        """This coordinator's calls commit in it, one by one."""
+        return self._turns.setdefault(lineage, asyncio.Lock())
 
     async def _commit(
         self, attempt: Attempt, first: Entry, asked: Announcement, work: Work, copies: FirstCopies
@@ -92,8 +100,8 @@ class Announcer:
 
         found, first_new = await survey(), (await refresher.table(entry)).next_id
         new = [found.table.by_id[id] for id in range(first_new, found.table.next_id)]
-        await copies.make(entry, found.table, new, attempt.current)
-        async with self._turns.setdefault(first.lineage, asyncio.Lock()):
+        await copies.make(entry, found.table, [c for c in new if not c.piece], attempt.current)
+        async with self.turn(first.lineage):
             while True:
                 surveyed, (entry, _) = entry, await self._entries.require(first.name)
                 if entry.lineage != first.lineage or not entry.is_announced:
@@ -119,6 +127,7 @@ class Announcer:
             hoped = now if any(map(safety.can_be_mended, short)) else hoped
             patience = REPAIR_SECONDS + max(map(copying_seconds, short))
             if now > hoped + RESTART_SECONDS or now > progressed + patience:
+                self._workers.require_reach()
                 raise TableError(
                     f"{in_brief([chunk.path for chunk in short])} counts, but could not be given "
                     f"its {wanted(short[0], entry.copies)} copies. Keep it, see that its worker "

@@ -8,7 +8,7 @@ from msgspec import Struct
 from foresum.model.catalog.access import Guard, Source
 from foresum.model.catalog.view import View as View
 from foresum.model.errors import TableError
-from foresum.model.table import READER_EDITION, ReaderOptions
+from foresum.model.table import READER_EDITION, Chunk, ReaderOptions
 
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
@@ -140,6 +140,12 @@ class SourceState(Struct, frozen=True):
     """The digest of the table's problem, if that is only about `pending` and `doubted` files."""
     first_later_id: int | None = None
     """The chunks before it came with the add, or before the upgrade that began to note this."""
+    aside_files: dict[str, Chunk] = {}
+    """By path, the files that counted until an operator set them aside. Their replicas stay."""
+    aside_missed: dict[str, list[str]] = {}
+    """By holder, the paths of the copies in `aside` that have gone with no witness."""
+    unwatched: list[str] = []
+    """The holders that have not been listed since the table was announced. None is a witness."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):

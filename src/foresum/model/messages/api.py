@@ -243,6 +243,13 @@ class WorkerInfo(Struct, frozen=True):
     """Those that its drain is waiting for."""
 
 
+class DrainInfo(Struct, frozen=True):
+    state: Literal["running", "proved", "failed", "unknown"]
+    """It is unknown if the worker has gone without a word. That may yet come back."""
+    left: str = ""
+    """Names what one that has failed did not hand over."""
+
+
 class PoolInfo(Struct, frozen=True):
     coordinators: dict[str, bool]
     """Whether each is fit to own jobs."""
@@ -256,6 +263,8 @@ class PoolInfo(Struct, frozen=True):
     """Of those that are running."""
     absent: tuple[str, ...] = ()
     """The workers that have been seen and not forgotten, and are not connected."""
+    drains: dict[str, DrainInfo] = {}
+    """By worker, those that operators have lately asked for. Only they are told."""
 
 
 class Health(Struct, frozen=True):

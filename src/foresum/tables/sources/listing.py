@@ -391,10 +391,45 @@ def _takes(path: str, names: list[str], pattern: list[str], so_far: bool = False
     return False
 
 
+def matches(path: str, glob: str) -> bool:
+    """Whether a call's glob names this file of a table, as it would if it were a source.
+
+    So `*` stays within a name, `**` spans folders, and a folder stands for all that is in it.
+    """
+    pattern = glob.removeprefix(ON_WORKERS).rstrip("/")
+    return bool(pattern) and _fits(path.split("/"), pattern.split("/"), lambda *_: (False, False))
+
+
 def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bool:
+    """As `_fits`, without what writers leave beside their rows."""
+    return _fits(names, pattern, _sort_out, so_far)
+
+
+def _fits(
+    names: list[str],
+    pattern: list[str],
+    sort_out: Callable[[list[str], list[str], bool], tuple[bool, bool]],
+    so_far: bool = False,
+) -> bool:
     """Whether the path matches, or lies in a folder that does; `so_far`, whether it yet may."""
     if not names:
         return so_far or not pattern
+    (name, *rest), (is_never, is_marker) = names, sort_out(names, pattern, so_far)
+    if is_never:
+        return False
+    if not pattern:
+        return not is_marker and _fits(rest, pattern, sort_out, so_far)
+    if pattern[0] == "**":
+        return _fits(names, pattern[1:], sort_out, so_far) or (
+            not is_marker and _fits(rest, pattern, sort_out, so_far)
+        )
+    if is_marker and pattern[0][0] != name[0]:
+        return False
+    return fnmatchcase(name, pattern[0]) and _fits(rest, pattern[1:], sort_out, so_far)
+
+
+def _sort_out(names: list[str], pattern: list[str], so_far: bool) -> tuple[bool, bool]:
+    """Whether the first name is never wanted, and whether only a pattern that spells it does."""
     name, rest = names[0], names[1:]
     is_marker = name.startswith(".") or name.endswith("_$folder$")
     is_side = bool(SIDE_FOLDERS.fullmatch(name) or SIDE_FILES.fullmatch(name))
@@ -402,17 +437,6 @@ def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bo
     if name.startswith("_"):
         is_partition = "=" in name and (rest or so_far) and not asides.SCRATCH.match(name)
         is_marker |= not is_partition or isinstance(name, asides.Aside)
-    if not (rest or so_far) and NOTES.fullmatch(name):
-        return False
+    is_note = not (rest or so_far) and bool(NOTES.fullmatch(name))
     kafka = None if rest else KAFKA_PARTS.fullmatch(name)
-    if kafka and kafka["part"] not in "".join(pattern):
-        return False
-    if not pattern:
-        return not is_marker and _is_wanted(rest, pattern, so_far)
-    if pattern[0] == "**":
-        return _is_wanted(names, pattern[1:], so_far) or (
-            not is_marker and _is_wanted(rest, pattern, so_far)
-        )
-    if is_marker and pattern[0][0] != name[0]:
-        return False
-    return fnmatchcase(name, pattern[0]) and _is_wanted(rest, pattern[1:], so_far)
+    return is_note or bool(kafka and kafka["part"] not in "".join(pattern)), is_marker

@@ -5,7 +5,8 @@ they are missing. A file was deleted if a folder that leads to it, on its own di
 that was noted. Otherwise the file is lost, whatever has been written in its place. Where folders
 have only numbers, which a new disk gives out again, the disk too must be the one that was noted.
 
-A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
+A file may be lost too if another, empty folder stands in for the nearest one that is left of its
+path. On the same disk that folder is only `remade`, as a user may have swapped it or any above it.
 But an empty `key=value` folder under the same parent is a partition that has been cleared. Nor is
 anything lost if the old folder is found elsewhere among the files, or its inode is given out again.
 """
@@ -111,7 +112,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     remade = {
         f: noted.get(top, 0)
         for f, top in (lost.items() if noted and not lacks_disks(noted) else ())
-        if top != "." and not mounted(top) and is_in_place(top) and not missing_disk(chains[f])
+        if top != "." and not mounted(top) and not missing_disk(chains[f])
     }
     present = set(now.values())
     for f, old in list(remade.items()):

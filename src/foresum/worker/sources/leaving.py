@@ -7,7 +7,15 @@ from contextlib import suppress
 from math import inf
 
 from foresum.model.errors import Error, Unavailable
-from foresum.tables.replicas import LEASE, Adding, Handed, HandOver, HandOverFiles, IsHolder
+from foresum.tables.replicas import (
+    LEASE,
+    Adding,
+    DrainEnded,
+    Handed,
+    HandOver,
+    HandOverFiles,
+    IsHolder,
+)
 from foresum.tables.sources.mounts import has_files
 from foresum.wire import Link
 from foresum.worker.host import WorkerHost
@@ -21,12 +29,6 @@ to be handed over."""
 ADDS_SECONDS = 60.0
 """It waits no longer for adds and announcements of its files, which may keep coming."""
 log = logging.getLogger(__name__)
-
-
-class LeftBehind(Error):
-    """A drain has ended without proof. The worker must not be started again unasked."""
-
-    exit_status = 3
 
 
 class Departure:
@@ -83,6 +85,21 @@ class Departure:
                 self.problem = self.problem or "any files of a table that has just been added"
                 if self._is_tired_of_adds():
                     return
+
+    async def tell_end(self, seconds: float) -> None:
+        """For the ledger. Whoever asked for the drain takes it for failed unless it is there."""
+        deadline = time.monotonic() + COORDINATOR_SECONDS
+        while time.monotonic() < deadline:
+            told, news = self._told, DrainEnded(self._host.name, self.problem)
+            try:
+                await self._host.ask_coordinator(news, type(None), seconds)
+            except Error:
+                await asyncio.sleep(RETRY_SECONDS)
+                continue
+            if told != self._told and not self.problem:
+                self.problem = "any files of a table that has just been added"
+            else:
+                return
 
     def _is_tired_of_adds(self) -> bool:
         self._first_add = min(self._first_add, now := time.monotonic())

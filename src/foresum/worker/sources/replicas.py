@@ -121,6 +121,18 @@ def _inspect(engine: Engine, order: Inspect, files: dict[str, Path]) -> Findings
         return inspect(engine, replace(order, paths=list(files)), Path(name))
 
 
+def has_rotted(path: Path, chunk: Chunk) -> bool:
+    """Whether an original has other bytes, or unreadable ones, though nobody has touched it."""
+    try:
+        _prove_original(path, chunk)
+    except ChunkError:
+        with suppress(OSError):
+            return path.stat().st_ctime_ns in chunk.stamps
+    except Unavailable:
+        pass
+    return False
+
+
 def _prove_original(path: Path, chunk: Chunk) -> None:
     """One that is missing is not damaged. It may be back in a moment, and surveys tell if not."""
     try:

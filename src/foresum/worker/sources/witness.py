@@ -88,7 +88,9 @@ class Witness:
                 places += islice(filter(os.path.exists, above), 1)
             return not all(_is_older(place, stamp) for place in places)
 
-        return [p for p, at in order.stamps.items() if has_listed(p, at) and has_changed(p, at)]
+        unwritten = {p for p in order.in_place if _is_unwritten(self._data / p, order.stamps[p])}
+        stamps = ((path, at) for path, at in order.stamps.items() if path not in unwritten)
+        return [path for path, at in stamps if has_listed(path, at) and has_changed(path, at)]
 
     def forget(self, order: ForgetWitnessed) -> None:
         place_of = cache(self._place_of)
@@ -172,6 +174,13 @@ def _is_older(path: Path, stamp: int) -> bool:
     with suppress(OSError):
         return max(path.lstat().st_ctime_ns, path.stat().st_ctime_ns) < stamp
     return True
+
+
+def _is_unwritten(path: Path, stamp: int) -> bool:
+    """Since it had that change time. A `chmod` or a link makes no rewrite of bytes that rotted."""
+    with suppress(OSError):
+        return path.stat().st_mtime_ns <= stamp
+    return False
 
 
 def _has_bytes(path: Path, label: Label) -> bool:

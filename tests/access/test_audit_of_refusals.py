@@ -138,3 +138,31 @@ def test_a_refusal_that_goes_on_shows_each_minute():
     records += [AuditRecord("t", 1, "eve", "query", "denied", tables=("t",))]
     shown = archive._newest(archive._rows(records), AuditFilter())
     assert shown["id"].to_pylist() == ["d160", "d80", "o40", "t", "d0", "o0"]
+
+
+@pytest.mark.parametrize("form", ["{}", "EXPLAIN {}", "CREATE VIEW mine AS {}"])
+def test_an_error_that_quotes_rows_before_there_is_a_job_is_recorded(secured, name, form):
+    secured.root.upload(name, {"team": [1], "pay": ["carol earns 91000"]}, private=False)
+    inner = f"SELECT max(pay)::INT AS auction_id FROM {name} GROUP BY team"
+    sql = form.format(f"SELECT count(*) FROM events JOIN ({inner}) USING (auction_id)")
+    ann = secured.connect(secured.token(name))
+    with pytest.raises(foresum.QueryError):
+        ann.submit(f"SELECT nothing FROM {name}")
+    with pytest.raises(foresum.QueryError, match="carol"):
+        ann.submit(sql)
+    (record,) = secured.root.audit(user=name, table=name).to_pylist()
+    assert record["action"] == "describe_query" and f"{name}.*" in record["columns"]
+
+
+def test_a_refused_write_names_its_table(secured, name):
+    secured.root.submit(f"CREATE SCHEMA {name}").result()
+    secured.root.upload(table := f"{name}.pay", {"pay": [1]})
+    forms = "INSERT INTO {} VALUES (1)", "TRUNCATE {}", "CREATE VIEW v AS FROM {}", "DROP TABLE {}"
+    for number, sql in enumerate(form.format(table) for form in forms):
+        token = secured.token(user := f"{name}_pg{number}")
+        with secured.pg(token) as pg, pytest.raises(psycopg.errors.InsufficientPrivilege):
+            pg.execute(sql)
+        assert denials(secured, user, "action", "tables") == [("query", [table])]
+        with pytest.raises(foresum.Denied):
+            secured.connect(secured.token(user := f"{name}_{number}")).submit(sql)
+        assert denials(secured, user, "action", "tables") == [("query", [table])]

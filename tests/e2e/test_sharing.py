@@ -32,7 +32,9 @@ def postgres(cluster, user, **options):
 def test_a_runaway_is_stopped_and_the_job_behind_it_then_runs(db, member, true_answer):
     db.set_group(member.name, running_jobs=1)
     runaway, behind = member.submit(RUNAWAY), member.submit(SCAN, reuse=False, label="report")
-    mistaken = member.submit("SELECT nothing FROM events")
+    with pytest.raises(foresum.QueryError, match="nothing"):
+        member.submit("SELECT nothing FROM events")
+    mistaken = member.submit("SELECT sum(region::INT) FROM events")
     assert "number 1 in line" in behind.refresh().message
     (row,) = member.system("groups")
     assert (row["name"], row["running"], row["queued"]) == (member.name, 1, 2)
@@ -41,7 +43,7 @@ def test_a_runaway_is_stopped_and_the_job_behind_it_then_runs(db, member, true_a
     with pytest.raises(foresum.JobStopped, match="credits for a job"):
         runaway.result()
     db.set_group(member.name, job_cost=None)
-    with pytest.raises(foresum.JobStopped, match="nothing"):
+    with pytest.raises(foresum.JobStopped, match="Conversion"):
         mistaken.result()
     again = member.submit(SCAN, reuse=False, label="report")
     assert again.result().to_pylist() == true_answer(SCAN).to_pylist()

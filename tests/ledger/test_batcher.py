@@ -70,7 +70,9 @@ async def test_every_change_that_succeeds_found_what_it_expected(seed):
     for number in range(40):
         expect = {key: dice.choice([0, 0, 0, 1]) for key in dice.sample(keys, 2)}
         delete = (dice.choice(["a/", *keys]),) if dice.random() < 0.1 else ()
-        changes.append(Change(expect, {dice.choice(keys): bytes([number])}, delete))
+        key = dice.choice(keys)
+        is_deleted = key in delete or ("a/" in delete and key[0] == "a")  # no ledger takes both
+        changes.append(Change(expect, {"c/" * is_deleted + key: bytes([number])}, delete))
     revisions = await asyncio.gather(*map(group.commit, changes))
     done = [(at, change) for at, change in zip(revisions, changes, strict=True) if at]
     replay = MemoryLedger()

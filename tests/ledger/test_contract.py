@@ -6,7 +6,8 @@ from contextlib import asynccontextmanager
 import pytest
 
 from foresum.ledger import Mirror, Record, SqliteLedger, etcd
-from foresum.model.errors import Error
+from foresum.ledger.base import MOST_COMMIT_BYTES
+from foresum.model.errors import Error, Refused
 from tests.ledger.rig import replicas
 
 
@@ -74,3 +75,28 @@ async def test_a_full_sqlite_disk_refuses_the_commit_and_shows_none_of_it(tmp_pa
             await ledger.commit({}, {"small": b"1", "large": bytes(100_000)})
         assert await ledger.list("") == {}
         assert await ledger.commit({"small": 0}, {"small": b"2"})
+
+
+async def test_what_etcd_would_never_take_is_refused_and_the_most_is_taken(ledger):
+    keys = [f"k/{n}" for n in range(129)]
+    refused = [
+        (dict.fromkeys(keys, 0), {"a": b""}, ()),
+        ({}, dict.fromkeys(keys[:100], b""), keys[100:]),
+        ({}, dict.fromkeys("abc", bytes(4 << 20)), ()),
+        ({}, {"k/1": b""}, ("k/",)),
+        ({}, {"a": b""}, ("a",)),
+    ]
+    for change in refused:
+        with pytest.raises(Refused):
+            await ledger.commit(*change)
+    assert not await ledger.list("k") and not await ledger.get("a")
+    most = dict.fromkeys(keys[1:], bytes(MOST_COMMIT_BYTES // 128 - 150))
+    assert await ledger.commit(dict.fromkeys(most, 0), most)
+
+
+async def test_etcds_own_refusal_is_no_unknown_outcome(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd, "require_committable", lambda *_: None)
+    async with replicas(tmp_path, 3) as (first, *_):
+        for put in dict.fromkeys(map(str, range(129)), b""), {"a": bytes(12 << 20)}:
+            with pytest.raises(Refused):
+                await first.ledger.commit({}, put)

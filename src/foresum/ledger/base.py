@@ -1,7 +1,8 @@
 """What every ledger offers: linearizable reads, compare-and-swap, and a feed of commits.
 
 Each commit that changes something takes the next revision. Any method may raise `Unavailable`.
-A commit that raises, or is cancelled, may still take effect, even later.
+A commit that raises, or is cancelled, may still take effect, even later. But one that etcd would
+never take is `Refused` by every ledger, and has no effect.
 """
 
 import asyncio
@@ -20,6 +21,11 @@ MOST_RECORD_MB = 4
 """While a commit is being stored, all others wait."""
 MOST_RESTORED_MB = 9
 """Of an earlier release's record. etcd would take one of over 10 MB, and then never start again."""
+MOST_OPERATIONS = 128
+"""etcd takes so many expectations in a commit, and so many writes."""
+MOST_COMMIT_BYTES = (MOST_RESTORED_MB << 20) + (1 << 18)
+OVERHEAD_BYTES = 64
+"""Of an operation, with its value's checksum."""
 SLOWEST_BYTES_A_SECOND = 1 << 18
 
 
@@ -68,6 +74,24 @@ def require_fit(what: str, value: bytes) -> None:
             f"{what} takes {len(value):,} bytes to record, with the names and types of its "
             f"columns, and may take {MOST_RECORD_MB} MB. Use fewer columns, or shorter names"
         )
+
+
+def require_committable(
+    expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
+) -> None:
+    """etcd's own checks, so that a lone coordinator takes only what several would.
+
+    An earlier release's larger record is not counted. A lone one keeps it, and etcd may refuse it.
+    """
+    fewer = "Commit fewer changes at a time"
+    if max(len(expect), len(put) + len(delete)) > MOST_OPERATIONS:
+        raise Refused(f"one commit may change {MOST_OPERATIONS} records at most. {fewer}")
+    size = sum(len(key.encode()) + OVERHEAD_BYTES for key in (*expect, *put, *delete))
+    if size + sum(map(len, filter(fits, put.values()))) > MOST_COMMIT_BYTES:
+        raise Refused(f"one commit may record {MOST_RESTORED_MB} MB at most. {fewer}")
+    prefixes = tuple(key for key in delete if key.endswith("/"))
+    if delete and any(key in delete or key.startswith(prefixes) for key in put):
+        raise Refused("internal error: a commit both writes and deletes a record")
 
 
 class Ledger(Protocol):

@@ -16,7 +16,7 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from foresum.ledger.base import Change, Ledger
+from foresum.ledger.base import MOST_OPERATIONS, Change, Ledger, require_committable
 from foresum.model.errors import Unavailable
 from foresum.system import Background
 
@@ -28,8 +28,8 @@ RUSH, RUSH_SECONDS = 16, 0.5
 """So many calls in so long, each of which met another, are a crowd too."""
 STALLED_SECONDS = 0.25
 """Calls go on gathering while an earlier batch is under way, but no longer than this."""
-MOST_KEYS, MOST_BYTES = 120, 1 << 19
-"""etcd takes 128 expectations and 128 writes."""
+MOST_KEYS, MOST_BYTES = MOST_OPERATIONS - 8, 1 << 19
+"""To fill a commit with. The rest is for the keys that its callers add, such as the fence."""
 
 
 class Call(NamedTuple):
@@ -83,6 +83,7 @@ class Batcher:
         self._carrying: set[asyncio.Task[None]] = set()
 
     async def commit(self, change: Change) -> int | None:
+        require_committable(*change)  # or it would fail the others in its batch
         return await self._call(change)
 
     async def revision(self) -> int:

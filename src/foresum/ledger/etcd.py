@@ -23,15 +23,26 @@ from typing import Any, NamedTuple
 import aiohttp
 from msgspec import json
 
-from foresum.ledger.base import SYNC_TRIES, Record, Update, extra_seconds, retried
+from foresum.ledger.base import (
+    SYNC_TRIES,
+    Record,
+    Update,
+    extra_seconds,
+    require_committable,
+    retried,
+)
 from foresum.ledger.sealing import TAG, Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
-from foresum.model.errors import Unavailable
+from foresum.model.errors import Refused, Unavailable
 from foresum.system import fair_timeout
 
 CALL_SECONDS, SLOW_SECONDS = 5.0, 600.0
 FOR_EVER, UNTIMED = aiohttp.ClientTimeout(connect=5), aiohttp.ClientTimeout()
 KEYS_A_PAGE = 2000
+INVALID = re.compile(
+    "too many operations in txn|duplicate key given in txn|request is too large|larger than max"
+)
+"""What etcd says of a commit that it has not logged, and never will."""
 NO_KEY, PAST_ALL = "\0", b"\xff"
 
 
@@ -113,11 +124,17 @@ class EtcdLedger:
     async def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> int | None:
+        require_committable(expect, put, delete)
         compare = [_key(k) | {"target": "MOD", "mod_revision": str(at)} for k, at in expect.items()]
         success = [{"request_put": _put(k, value)} for k, value in put.items()]
         success += [{"request_delete_range": _span(k) if k[-1] == "/" else _key(k)} for k in delete]
         body = {"compare": compare, "success": success}
-        reply = await self._ask("kv/txn", body, CALL_SECONDS + extra_seconds(put))
+        try:
+            reply = await self._ask("kv/txn", body, CALL_SECONDS + extra_seconds(put))
+        except Unavailable as error:
+            if INVALID.search(str(error)):
+                raise Refused(str(error)) from None
+            raise
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     async def revision(self) -> int:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
 
-from foresum.ledger.base import Record, Update
+from foresum.ledger.base import Record, Update, require_committable
 
 
 class MemoryLedger:
@@ -44,6 +44,7 @@ class MemoryLedger:
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Update | None:
         """What a commit would change, or None if its expectation fails."""
+        require_committable(expect, put, delete)
         absent = Record(b"", 0)
         if any(self.records.get(key, absent).revision != at for key, at in expect.items()):
             return None

@@ -80,6 +80,8 @@ class Allowance(Struct, frozen=True, omit_defaults=True):
     weight: float = 1.0
     cost: float | None = None
     """Its coordinator is to be told at once when it has spent so much."""
+    round: int = 0
+    """In its group's line. Among jobs whose users have as many running, the lowest goes first."""
 
 
 class Pin(Struct, frozen=True):

@@ -190,7 +190,7 @@ REUSE = Shortcut(
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
     | features("Job.", "origins rests_on_types allowance")
-    | features("Allowance.", "group weight cost")
+    | features("Allowance.", "group weight cost round")
     | features("Request.", "label awaits_exact")
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced is_made shows renames")

@@ -32,13 +32,17 @@ from foresum.model.messages import service
 from foresum.model.messages.api import Waiver
 from foresum.model.messages.outlook import GetOutlook
 from foresum.model.messages.tokens import CheckToken, RevokeToken
+from foresum.model.messages.transactions import CommitSteps, GetTypes, TryStep
 from foresum.model.sql.change import Change
 from foresum.model.sql.lexing import statements
 
 OPEN = "audit/open/"
 OUTPUT = "output"
 """The action of a record that only purges read. It says where a COPY wrote, and from what."""
+Statement = service.Submit | service.DescribeQuery | TryStep | GetTypes | CommitSteps
+"""The asks that a client's SQL comes as."""
 ACTIONS: dict[type, str] = {service.Submit: "query", CheckToken: "connect"}
+ACTIONS |= dict.fromkeys((TryStep, GetTypes, CommitSteps), "query")
 ABOUT_A_JOB_ONLY = (
     service.GetJob,
     service.GetPlan,
@@ -65,6 +69,7 @@ PARTITION = re.compile(r'(?<=[/"])([^/="]+)=(?:[^/"\\]|\\.)*')
 """A `key=value` folder, in a path in JSON."""
 BEFORE_A_TABLE = {"from", "join", "table", "view", "exists", "describe", "summarize", "pivot"}
 BEFORE_A_TABLE |= {"unpivot", "pivot_wider", "pivot_longer", "copy", "desc", "show", ",", "(", "."}
+BEFORE_A_TABLE |= {"into", "truncate", "using", "only", "to"}
 
 
 def as_put(record: AuditRecord) -> dict[str, bytes]:
@@ -99,10 +104,17 @@ def id_of_copy(token: str) -> str:
     return token[:ID_LETTERS]
 
 
-def of_statement(caller: Caller, change: Change, sql: str) -> tuple[tuple[str, bytes], ...]:
-    """For the commit by which a statement such as CREATE VIEW takes effect."""
+def of_statement(
+    caller: Caller, change: Change, sql: str, written: Iterable[str] = ()
+) -> tuple[tuple[str, bytes], ...]:
+    """For the commit by which a statement such as CREATE VIEW takes effect.
+
+    `written` has the names that the commit changes, among them those that go with a schema.
+    """
     record = replace(_by(caller, change.tag.lower().replace(" ", "_")), tables=change.names)
     if change.kind == "schema":
+        within = (name for name in written if name.lower().startswith(f"{change.name.lower()}."))
+        record = replace(record, tables=tuple(within) if change.cascades else ())
         said = {"schema": change.name, "owner": change.to, **dict(change.quota)}
         record = replace(
             record, detail=json.encode({k: v for k, v in said.items() if v != ""}).decode()
@@ -132,8 +144,10 @@ def of_turned_away(ask: service.UsersAsk[Any], why: str) -> AuditRecord:
 
 def words_for_tables(sql: str) -> list[str]:
     """What a text may read, by its words alone, as it need not even parse."""
-    pairs = pairwise(chain(*statements(sql)))
-    return [word.value for before, word in pairs if before.name in BEFORE_A_TABLE]
+    tokens = list(chain(*statements(sql)))
+    words = [word.value for before, word in pairwise(tokens) if before.name in BEFORE_A_TABLE]
+    dotted = zip(tokens, tokens[1:], tokens[2:], strict=False)
+    return words + [f"{a.value}.{b.value}" for a, dot, b in dotted if dot.text == "."]
 
 
 def tables_among(words: list[str], entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:

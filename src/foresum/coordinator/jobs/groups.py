@@ -48,6 +48,11 @@ def _changed(old: bytes, changes: dict[str, Any]) -> Group:
         raise QueryError(f"bad option: {error}") from error
 
 
+def is_limited(job: Job) -> bool:
+    """One that reads only uploads and system tables is free of its group's terms."""
+    return bool(job.pins) or any(guard.is_made for guard in job.guards.values())
+
+
 class Groups:
     def __init__(self, limits: Limits, store: JobStore) -> None:
         self.all, self.usage = {EVERYONE: UNSET}, Usage(store)
@@ -66,11 +71,11 @@ class Groups:
         return min(names, key=lambda name: (-self.all[name].weight, name), default=EVERYONE)
 
     def bind(self, job: Job, caller: Caller) -> Job:
-        """With its group's terms. One that reads no table of files is free of them."""
+        """With its group's terms."""
         if len(self.all) == 1 and self.all[EVERYONE] is UNSET:
             return job
         group, request = self.all[name := self.name_for(caller)], job.request
-        if not job.pins:
+        if not is_limited(job):
             return replace(job, allowance=Allowance(name, group.weight))
         if why := self._overspent(name, now := time.time()):
             raise Refused(f"{why}. It starts anew at midnight, UTC")
@@ -89,7 +94,7 @@ class Groups:
         """Empty if a running job may go on."""
         group = self[name := job.allowance.group]
         seconds = group.job_seconds or self._limits.job_seconds
-        if not job.pins:
+        if not is_limited(job):
             return ""
         if seconds and now > job.submitted + seconds:
             return f"it reached the limit of {seconds:g} s for a job"

@@ -1,8 +1,11 @@
 """The jobs that this coordinator runs: starting them, committing for them, and adopting others.
 
-A owned is one epoch of one job, on one planner. It is a belief, and only the ledger's
+An `OwnedJob` is one epoch of one job, on one planner. It is a belief, and only the ledger's
 compare-and-swap decides. So dropping a job is always safe, and is the answer to any trouble:
 the ledger then shows a job of ours that nobody here runs, and it is adopted like any orphan.
+
+Every job is compiled and recorded in the same way. One that must wait for its turn is only not run,
+and is adopted when that comes.
 """
 
 import asyncio
@@ -127,6 +130,11 @@ def patience(progress: Progress) -> float:
     return FAILOVER_SECONDS * float(2 ** min(max(progress.restarts - 2, 0), 5))
 
 
+def _as_compiled(job: Job, started: Started) -> Job:
+    reads = started.reads if len(encode(started.reads)) <= MOST_READS_BYTES else {}
+    return replace(job, reads=job.reads or reads, route=started.route)
+
+
 async def _await_follower(owned: OwnedJob) -> None:
     """A job that is exact as its submit returns is about to be asked for, which takes a commit to
     catch up. If the snapshot's own commit begins after that call, one does for both."""
@@ -154,6 +162,8 @@ class Ownership:
         """The highest epoch that a planner was given and the ledger may not know of."""
         self.is_due: Callable[[str], bool] = lambda _: True
         """Whether the turn has come of a job that waits for it."""
+        self.stand_in_for: Callable[[Job], StandIn | None] = lambda _: None
+        """For a job whose turn has come, if it may take another's results."""
         self.moves: Moves | None = None
         self.changes: Changes | None = None
         self.unloads: Unloads | None = None
@@ -173,6 +183,7 @@ class Ownership:
         settle: Settle | None = None,
         require_caller: Check = assume_waiting,
         hold: Hold | None = None,
+        must_wait: bool = False,
     ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
@@ -184,14 +195,14 @@ class Ownership:
         """
         owned = self._open(job, 0)
         epoch, owned.kept = owned.epoch, kept
+        hold = None if must_wait else hold
         is_brief = bool(hold and hold.is_brief)
         try:
             async with owned.turn:
                 if stand_in is None:
                     async with while_wanted(require_caller):
-                        started = await self._start(owned, None, retry_after)
-                    reads = started.reads if len(encode(started.reads)) <= MOST_READS_BYTES else {}
-                    job = owned.job = replace(job, reads=reads, route=started.route)
+                        started = await self._start(owned, None, retry_after, must_wait)
+                    job = owned.job = _as_compiled(job, started)
                     is_brief |= started.is_brief
                 elif is_brief:
                     self._background.start(self._stand_in(owned, stand_in))
@@ -199,7 +210,8 @@ class Ownership:
                 premises, more = await check(bool(answer)), beside(job)
                 more = more | hold.shown(job) if hold and answer else more
                 rule = partial(self._creation, owned, premises, more, answer)
-                await (settle or self._store.settle)(rule)
+                queuing = partial(rules.enqueue, rule, job.id)
+                await (settle or self._store.settle)(queuing if must_wait else rule)
                 owned.is_answered = bool(answer and self._has(owned, answer))
         except BaseException as error:
             if not isinstance(error, QueryError):
@@ -207,7 +219,9 @@ class Ownership:
             self._drop(owned)
             raise
         self._confirm(owned)
-        if owned.dropped.done() and not owned.is_answered:  # another try at it came first
+        if must_wait:
+            self._drop(owned)
+        elif owned.dropped.done() and not owned.is_answered:  # another try at it came first
             self._spent = max(self._spent, epoch)
         elif stand_in is not None and not is_brief:
             self._background.start(self._stand_in(owned, stand_in))
@@ -218,15 +232,6 @@ class Ownership:
             owned.end_hold()
             async with owned.turn if owned.is_held else nullcontext():
                 pass
-
-    async def enqueue(
-        self, job: Job, fence: int, beside: dict[str, bytes], settle: Settle | None
-    ) -> None:
-        """Record a new job that is to wait for its turn. It is then adopted."""
-        facts = job, self._me, rules.next_epoch(self._spent, *self._seat), fence, beside
-        await (settle or self._store.settle)(
-            lambda view: rules.enqueue(rules.create(view, *facts), job.id)
-        )
 
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
@@ -433,13 +438,22 @@ class Ownership:
             )
             self._confirm(owned)
             log.info("adopted the job under epoch %d", epoch, extra={"job": id})
-            await self._resume(owned)
+            if before.awaits == "turn" and (stand_in := await self._reusing(owned.job)):
+                await self._stand_in(owned, stand_in)
+            else:
+                await self._resume(owned)
         except Fenced:
             self._drop(owned)
         except Exception:  # or the job would have an owner and no planner
             log.exception("cannot adopt the job", extra={"job": id})
             await asyncio.sleep(RETRY_SECONDS)
             self._drop(owned)
+
+    async def _reusing(self, job: Job) -> StandIn | None:
+        with suppress(Error):
+            if self.moves and self.stand_in_for(job) and await self.moves.may_reuse(job):
+                return self.stand_in_for(job)
+        return None
 
     async def _stand_in(self, owned: OwnedJob, stand_in: StandIn) -> None:
         try:
@@ -474,6 +488,7 @@ class Ownership:
                 if kept and kept.data and not await self.moves.may_reuse(owned.job):
                     owned.kept = afresh(owned.job)
             try:
+                await self._require_compiled(owned, last)
                 await self._start(owned, last)
             except NeedsRows:
                 if self.moves:
@@ -490,6 +505,15 @@ class Ownership:
             why = f"internal error: {error!r}"
             await self.conclude(Conclude(id, owned.epoch, "failed", why, cause="internal"))
 
+    async def _require_compiled(self, owned: OwnedJob, last: Manifest | None) -> None:
+        """Raises `Fenced` once the job's record says what it reads, and its route.
+
+        It lacks those after an upgrade, or once it is to write files.
+        """
+        if self.moves and not owned.job.route and not (last and last.scanned):
+            compiled = _as_compiled(owned.job, await self._start(owned, last, only_compiles=True))
+            await self._move(owned, self.moves.to_compiled(compiled, owned.epoch))
+
     async def _renew(self, owned: OwnedJob, moves: Moves) -> None:
         """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""
         until = time.monotonic() + STALE_SECONDS
@@ -505,7 +529,11 @@ class Ownership:
                 raise Fenced(f"job {owned.job.id} starts again in this edition")
 
     async def _start(
-        self, owned: OwnedJob, last: Manifest | None, retry_after: float = 0.0
+        self,
+        owned: OwnedJob,
+        last: Manifest | None,
+        retry_after: float = 0.0,
+        only_compiles: bool = False,
     ) -> Started:
         self._require(owned)
         owned.planner = planner = self.planners.least_busy()
@@ -514,7 +542,7 @@ class Ownership:
             self._require(owned)
             past = owned.kept, owned.carried, owned.is_recorded
             later = {version: newest for version, (newest, _) in owned.holders.items()}
-            order = Start(owned.job, owned.epoch, last, retry_after, *past, holders=later)
+            order = Start(owned.job, owned.epoch, last, retry_after, *past, later, only_compiles)
             reply = planner.link.begin_call(order, Started)
             owned.dropped.add_done_callback(lambda _: reply.cancel())
             ends: list[asyncio.Future[Any]] = [reply, owned.dropped]

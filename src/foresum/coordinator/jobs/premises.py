@@ -3,7 +3,7 @@
 The usual proof is to catch up meanwhile, and find the same revisions. A job that is recorded with
 its answer needs no such call, as its one commit can expect those revisions. But then a change that
 comes after the submit restarts it too. So that is left to the commit only for a moment, and only
-if those records have been still.
+if those records are few and have been still.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ from cachetools import TTLCache
 
 from foresum.coordinator.jobs.ddl import Check
 from foresum.ledger import Mirror, revision_of
+from foresum.ledger.batcher import MOST_KEYS
 from foresum.model.catalog.entry import FENCE, TABLES
 from foresum.model.errors import Fenced
 
@@ -44,7 +45,7 @@ class Premises:
         self._seen = {key: revision_of(mirror.records, key) for key in keys}
         self._proof: asyncio.Task[bool] | None = None
         self._timer: asyncio.TimerHandle | None = None
-        if may_wait:
+        if may_wait and len(self._seen) <= MOST_KEYS:
             self._timer = asyncio.get_running_loop().call_later(PATIENCE, self.are_true)
         else:
             self.are_true()

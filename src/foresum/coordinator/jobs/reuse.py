@@ -8,13 +8,16 @@ is lost, the later job is adopted, and a planner carries it on from the last sna
 
 import time
 from contextlib import suppress
+from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import Manifests
-from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
+from foresum.coordinator.jobs.ownership import OwnedJob, Ownership, StandIn
 from foresum.coordinator.jobs.store import JobStore
+from foresum.ledger import revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error
 from foresum.model.job import Allowance, Job, Note, Progress
@@ -51,6 +54,7 @@ class Reuse:
         self._unlisted: dict[str, str] = {}
         """By text, a job whose question is not yet worked out. Few texts ever come again."""
         store.listeners.append(self._follow)
+        ownership.stand_in_for = self._stand_in_for
 
     def leader(self, job: Job) -> str | None:
         """The job whose results this one may take."""
@@ -60,7 +64,8 @@ class Reuse:
             self._list(id)
         first: dict[str, str] = {}
         for id in self._askers.get(asked, ()):
-            if not _is_held_back(progress := self._store.jobs[id].progress):
+            progress = self._store.jobs[id].progress
+            if not _is_held_back(progress) and (progress.ended or self._is_before(id, job.id)):
                 first.setdefault(progress.state, id)
             if "exact" in first:
                 break
@@ -102,6 +107,16 @@ class Reuse:
                 else:
                     break
         return None
+
+    def _is_before(self, id: str, other: str) -> bool:
+        """Only an earlier job is followed while it runs, or two could wait for each other."""
+        view = self._store.mirror.records
+        return revision_of(view, rules.JOB + id) < (revision_of(view, rules.JOB + other) or inf)
+
+    def _stand_in_for(self, job: Job) -> StandIn | None:
+        leader = self.leader(job)
+        is_alike = leader and self._store.jobs[leader].job.route == job.route
+        return partial(self.copy, leader=leader) if leader and is_alike else None
 
     async def _copy_snapshot(self, owned: OwnedJob, version: int, leader: str, of: int) -> None:
         data = await self._manifests.get(leader, of)

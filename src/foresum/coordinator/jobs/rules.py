@@ -126,9 +126,9 @@ def then(view: View, change: Change, rule: Callable[[View], Change | None]) -> C
     return Change(after.expect | change.expect, change.put | after.put, after.delete)
 
 
-def enqueue(created: Change | None, job: str) -> Change | None:
-    """What `create` gives, but for a job that is to wait for its turn."""
-    if created:
+def enqueue(creating: Callable[[View], Change | None], job: str, view: View) -> Change | None:
+    """What that rule gives, but for a job that is to wait for its turn."""
+    if created := creating(view):
         progress = decode(created.put[PROGRESS + job], Progress)
         created.put[PROGRESS + job] = encode(replace(progress, message=IN_LINE, awaits="turn"))
     return created

@@ -538,12 +538,13 @@ class Submits:
             kept = afresh(job)
         if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
-                return None
+                return
         self._admit(id, user)
         job = self._groups.bind(job, caller)
         leader = self._reuse.leader(job) if leader and may_reuse else None
         if leader:
-            job = replace(job, reads=self._store.jobs[leader].job.reads)
+            led = self._store.jobs[leader].job
+            job = replace(job, reads=led.reads, route=led.route)
 
         async def check(is_answered: bool) -> dict[str, int]:
             """A sweep while it waited to be compiled need not undo that, if it took nothing."""
@@ -561,10 +562,9 @@ class Submits:
                     raise Fenced("there is a job to share with after all")
             return {FENCE: latest} | left
 
-        if self._must_wait(job, is_first_try=premises is not None):
-            latest, audited = (await check(False))[FENCE], records.of_query(caller, listed(job))
-            return await self._ownership.enqueue(job, latest, audited, submission.settle)
-        retry_after = 0.0 if leader else admit()
+        if must_wait := self._must_wait(job, leader):
+            job = self._turns.in_line(job)
+        retry_after = 0.0 if leader or must_wait else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
         writes = lambda job: records.of_query(caller, listed(job)), submission.settle
         is_brief = self._reuse.is_answered(leader) if leader else not job.pins
@@ -572,7 +572,15 @@ class Submits:
         try:
             with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(
-                    job, stand_in, check, retry_after, kept, *writes, require_caller, hold
+                    job,
+                    stand_in,
+                    check,
+                    retry_after,
+                    kept,
+                    *writes,
+                    require_caller,
+                    hold,
+                    must_wait,
                 )
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
@@ -582,13 +590,11 @@ class Submits:
                 raise QueryError(str(error)) from None
             await self._create(given, names, premises, with_rows=True)
 
-    def _must_wait(self, job: Job, is_first_try: bool) -> bool:
-        """A first try cannot, as no planner would check its guess at the tables."""
+    def _must_wait(self, job: Job, leader: str | None) -> bool:
+        """One whose answer is there already takes nobody's place."""
         starting = (x.job for x in self._ownership.owned_jobs.values() if not x.is_recorded)
-        if not self._turns.must_wait(job, starting):
+        if (leader and self._reuse.is_answered(leader)) or not self._turns.must_wait(job, starting):
             return False
-        if is_first_try:
-            raise Fenced("the job must wait for its turn")
         self._admission.withdraw(job.id)
         return True
 

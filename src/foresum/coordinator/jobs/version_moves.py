@@ -176,6 +176,11 @@ class Moves:
         await self._commit(uncounted, [repinned.table], epoch, fence, is_rehomed=True)
         return True
 
+    async def to_compiled(self, compiled: Job, epoch: int) -> bool:
+        """For one whose record lacks its route and what it reads. Nothing else about it changes."""
+        await self._record(compiled, epoch, await self._fence())
+        return True
+
     async def to_files(self, writing: Job, epoch: int) -> bool:
         """For a job whose answer has proved too large for a lookup. It keeps its versions."""
         await self._commit(
@@ -331,6 +336,10 @@ class Moves:
         version = self._store.status(job.id).progress.version
         job = replace(job, moves=job.moves + 1, left=(*job.left, *left) if version else ())
         job = replace(job, rehomed=job.rehomed + 1 if is_rehomed and version else 0)
+        await self._record(job, epoch, fence)
+
+    async def _record(self, job: Job, epoch: int, fence: int) -> None:
+        version = self._store.status(job.id).progress.version
 
         def rule(view: View) -> Change | None:
             change = rules.move(view, job, epoch, version, fence)

@@ -16,10 +16,10 @@ from msgspec.structs import replace
 from foresum.blobs import owner_of
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.ownership import OwnedJob, Ownership
+from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.rules import AT_ONCE
-from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.purging.clearing import MOST_BYTES
 from foresum.coordinator.synopses.traffic import Traffic
 from foresum.coordinator.synopses.upkeep import CLAIMS
@@ -103,17 +103,21 @@ class Unlearning:
                 await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
         for id in running:
             status, owned = self.store.running.get(id), self.ownership.owned_jobs.get(id)
-            if status and owned and status.progress.awaits not in ("", "retry"):
-                await self._restart(owned, found, live)
+            awaits = status.progress.awaits if status else ""
+            if status and (awaits == "turn" or (owned and awaits not in ("", "retry"))):
+                await self._restart(status, found, live)
         return running
 
     async def _restart(
-        self, owned: OwnedJob, found: dict[str, dict[str, Rollup]], live: Set[int]
+        self, status: Status, found: dict[str, dict[str, Rollup]], live: Set[int]
     ) -> None:
-        """It may wait for ever, so its owner has it start again without those rollups."""
-        view, copies = self.store.mirror.records, {}
+        """It may wait for ever, so it is to start again without those rollups.
+
+        Its owner sees to that, or any coordinator while it is in line.
+        """
+        (job, progress), view, copies = status, self.store.mirror.records, {}
         fence = revision_of(view, FENCE)
-        for pin in owned.job.pins:
+        for pin in job.pins:
             if (blob := pin.synopsis or "") in found:
                 synopsis = without(await self.entries.load(blob, Synopsis), found[blob].keys())
                 synopsis = keys.without_rows_of(synopsis, keys.dead_keys(synopsis, live))
@@ -121,10 +125,14 @@ class Unlearning:
                 copies[blob] = await self.entries.store_synopsis(synopsis, table, blob)
                 await self.entries.write_out(copies[blob])
         is_due = copies and revision_of(view, FENCE) == fence and _are_cleared(view)
-        if is_due and (moves := self.ownership.moves) and not owned.turn.locked():
-            move = partial(moves.to_synopses, _pinning(owned.job, copies), owned.epoch, fence)
+        now, owned = self.store.running.get(job.id), self.ownership.owned_jobs.get(job.id)
+        if is_due and now and now.job == job and (moves := self.ownership.moves):
+            move = partial(moves.to_synopses, _pinning(job, copies), progress.epoch, fence)
             with suppress(Fenced):
-                await self.ownership.move(owned, move)
+                if progress.awaits == "turn":
+                    await move()
+                elif owned and not owned.turn.locked():
+                    await self.ownership.move(owned, move)
 
     async def _copy(self, blob: str, rollups: dict[str, Rollup], live: Set[int]) -> str:
         versions, put = self.entries.versions, self.entries.blobs.put

@@ -19,7 +19,8 @@ from foresum.coordinator.access.job_tables import listed
 from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit import records
 from foresum.coordinator.audit.recorder import Recorder
-from foresum.coordinator.audit.texts import Texts
+from foresum.coordinator.audit.records import Statement
+from foresum.coordinator.audit.texts import Texts, may_quote_rows
 from foresum.coordinator.catalog.columns import censored
 from foresum.coordinator.jobs.holds import Shown
 from foresum.coordinator.jobs.overtaking import if_overtaken
@@ -61,7 +62,7 @@ from foresum.model.messages.service import (
     UsersAsk,
 )
 from foresum.model.messages.tokens import CheckToken, RevokeToken
-from foresum.model.messages.transactions import CommitSteps
+from foresum.model.messages.transactions import CommitSteps, TryStep
 from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers, Link
 
@@ -162,7 +163,8 @@ class Door:
             await self._recorder.record(records.of_turned_away(ask, why))
             raise
         except QueryError:
-            is_own = isinstance(ask, Submit | DescribeQuery) and not is_probe
+            is_view = isinstance(ask, TryStep) and ask.step.view is not None
+            is_own = is_view or (isinstance(ask, Submit | DescribeQuery) and not is_probe)
             if is_own and self._access.has_limits(ask.caller):
                 await self._record_refusal(ask, "it is not valid with the columns that are granted")
             raise
@@ -204,8 +206,8 @@ class Door:
         except Unavailable:
             raise
         except Exception as error:
-            if isinstance(ask, Submit | DescribeQuery) and isinstance(error, QueryError):
-                await self._record_if_read(ask)
+            if isinstance(ask, Statement) and isinstance(error, QueryError):
+                await self._record_if_read(ask, may_quote_rows(error))
             await self._confirm(ask, visit)
             raise
         if isinstance(ask, DescribeQuery):
@@ -248,21 +250,22 @@ class Door:
             return self._recorder.recording(self._record_of(ask))
         return nullcontext()
 
-    async def _record_if_read(self, ask: Submit | DescribeQuery) -> None:
-        """To compile a PIVOT reads rows. With no job, its columns or its error give values."""
-        record = await self._record_with_tables(ask)
-        if record.tables and await self._texts.finds_values(ask, record.tables):
+    async def _record_if_read(self, ask: Statement, is_quoted: bool = False) -> None:
+        """To compile may read rows. With no job, an error or a PIVOT's columns then give values."""
+        record = await self._texts.record_of(ask, most=None)
+        is_quoted &= bool(record.sql)
+        if record.tables and (is_quoted or await self._texts.finds_values(ask, record.tables)):
             record = await self._texts.checked(record, ask)
             await self._recorder.record(records.of_values_found(record))
 
     async def _record_refusal(self, ask: UsersAsk[Any], why: str) -> None:
         record = await self._record_with_tables(ask)
-        if isinstance(ask, Submit | DescribeQuery):
+        if isinstance(ask, Statement):
             record = await self._texts.checked(record, ask)
         await self._recorder.record(records.refused(record, why))
 
     async def _record_with_tables(self, ask: UsersAsk[Any]) -> AuditRecord:
-        if isinstance(ask, Submit | DescribeQuery):
+        if isinstance(ask, Statement):
             return await self._texts.record_of(ask)
         return self._record_of(ask)
 

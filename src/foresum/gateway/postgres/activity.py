@@ -5,6 +5,7 @@ coordinator knows it. An executor can cancel nothing, so those functions only gi
 back in a struct. The gateway then cancels as the caller, and puts the outcome in its place.
 """
 
+import re
 import zlib
 from contextlib import suppress
 from itertools import pairwise
@@ -15,17 +16,18 @@ from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.queries import QuerySession
 from foresum.model.catalog.system import SCHEMAS, GetSystemTable
 from foresum.model.errors import NotFound
-from foresum.model.messages.service import label_of
 from foresum.model.sql.lexing import Token
 
 VIEW, CANCELS = "pg_stat_activity", ("pg_cancel_backend", "pg_terminate_backend")
 _ORDER = pa.struct({"_cancel": pa.int64()})
-_LABEL_LENGTH = len(label_of(b""))
+_LABEL = re.compile(r"pg-[0-9a-f]{20}-")
+"""As `label_of` gives it."""
 
 
 def pid_of(job: str) -> int:
     """A connection's label will do for the id of its job."""
-    return zlib.crc32(job[:_LABEL_LENGTH].encode()) >> 1 or 1
+    label = _LABEL.match(job)
+    return zlib.crc32((label[0] if label else job).encode()) >> 1 or 1
 
 
 async def running(session: QuerySession | None) -> pa.Table:

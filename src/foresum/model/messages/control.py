@@ -69,6 +69,8 @@ class Start(Struct, frozen=True):
     """Its epoch does not tell, as coordinators take turns in those."""
     holders: dict[str, str] = {}
     """For some of its tables' versions, a later one that says where their files now are."""
+    only_compiles: bool = False
+    """Whether it is not to run yet, as when it must wait for its turn."""
 
 
 class Started(Struct, frozen=True):

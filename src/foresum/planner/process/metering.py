@@ -2,6 +2,7 @@
 
 That is the last step of a job that was cut into stages, or all of a query whose tables are small.
 Its CPU is priced as an unthrottled worker's is, and it is stopped when the job's money is gone.
+Any other call for a job is priced alike once it is long, as a query over its groups may be.
 """
 
 import asyncio
@@ -19,6 +20,22 @@ LEAST_SHARE = 0.01
 """The step may always spend this share of `max_cost`, so that stages are not paid for in vain."""
 BILL_SECONDS = 1.0
 """A long step is billed this often, in case its coordinator is lost."""
+FREE_SECONDS = 1.0
+"""Of each other call. Estimates and ordinary finishes take less."""
+
+
+def long_call(charge: Callable[[float], None], bill: Callable[[], None]) -> Meter:
+    used, billed = 0.0, FREE_SECONDS
+
+    def meter(seconds: float) -> None:
+        nonlocal used, billed
+        if (used := used + seconds) > FREE_SECONDS:
+            charge(min(seconds, used - FREE_SECONDS) * PRICE_A_SECOND)
+        if used > billed + BILL_SECONDS:
+            billed = used
+            bill()
+
+    return meter
 
 
 class LastStep:

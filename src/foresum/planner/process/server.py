@@ -88,6 +88,7 @@ from foresum.planner.process.evaluating import evaluate
 from foresum.planner.process.executor_queue import COMPILING, CallQueue, Meter, OutOfCpu
 from foresum.planner.process.forecasting import forecast, pruned_of
 from foresum.planner.process.graph_jobs import GraphJobs
+from foresum.planner.process.metering import long_call
 from foresum.planner.process.outlining import outline_of
 from foresum.planner.process.plain_finish import finished_here
 from foresum.planner.process.sending import publish, put_page
@@ -214,15 +215,17 @@ class PlannerProcess:
                 self._planner.computed(computation, None if error else done.result(), error)
                 self._stepper.wake()
 
-        job = self._planner.jobs.get(computation.job) if computation.is_light else None
+        job = self._planner.jobs.get(computation.job)
         if (
             job
+            and computation.is_light
             and (fields := self._fields.get(job))
             and (own := finished_here(computation, fields))
         ):
             (result := asyncio.Future[object]()).set_result(own)
         else:
-            result = self._calls.submit(computation, self.config.limits.finish_seconds)
+            meter = long_call(job.charge, job.account.settle) if job else None
+            result = self._calls.submit(computation, self.config.limits.finish_seconds, meter)
         result.add_done_callback(settle)
 
     def bill(self, bill: Bill) -> None:
@@ -291,18 +294,21 @@ class PlannerProcess:
             of_leaf = partial(prepare_plan, scanned=_resumed(order), quick=self._planner.quick())
             route = await self._route(key, query, of_leaf)
             require_wanted()
+            started = _started(route)
+            if order.only_compiles:
+                return started
             if isinstance(route, Leaf):
                 to_scan = self._start_leaf(order, query.source, route.made, began)
-                return Started(route.made.reads or {}, "leaf", is_brief=not to_scan)
+                return replace(started, is_brief=not to_scan)
             if isinstance(route, Graph):
                 self._graphs.start(order, query, route.prepared)
-                return Started(route.prepared.reads, "graph")
+                return started
             question, table = query.question, await self.table(job.table)
             if route.is_whole:
                 question = question.over(await self.lookup(job.whole or ""))
             require_wanted()
             await self._staged.start(order, table, question, route.stage_plan)
-            return Started(route.reads, "stages")
+            return started
 
     async def start_graph(
         self, order: Start, graph: PreparedGraph | None = None, measures: list[int] | None = None
@@ -509,6 +515,14 @@ class PlannerProcess:
 
 def _kept(order: Start) -> bytes | None:
     return order.kept.data if order.kept else None
+
+
+def _started(route: Route[Prepared]) -> Started:
+    if isinstance(route, Leaf):
+        return Started(route.made.reads or {}, "leaf")
+    if isinstance(route, Graph):
+        return Started(route.prepared.reads, "graph")
+    return Started(route.reads, "stages")
 
 
 def _resumed(order: Start) -> ChunkSet:

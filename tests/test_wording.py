@@ -18,6 +18,8 @@ SORTERS = {
     "tables/stores/storage.py:is_passing",
     "executors/executor.py:_is_too_large",  # Arrow
     "ledger/etcd.py:page_at",
+    "ledger/etcd.py:commit",
+    "coordinator/audit/texts.py:may_quote_rows",  # an unknown error is recorded
     "tables/lakes/delta.py:read",
     "tables/stores/s3.py:_refusal",
     "model/causes.py:cause_of",  # SQL's `error()`

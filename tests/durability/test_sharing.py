@@ -2,10 +2,11 @@
 
 import time
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
-from foresum.coordinator.jobs import groups, rules
+from foresum.coordinator.jobs import groups, pinning, rules
 from foresum.coordinator.jobs.usage import forget_deletions, totals
 from foresum.model.catalog.groups import DAY, USAGE
 from foresum.model.errors import Fenced, QueryError, Refused
@@ -63,14 +64,32 @@ async def test_a_groups_users_take_turns_and_a_new_limit_holds_at_once(node):
 
 async def test_a_group_that_is_past_its_limit_has_its_newest_blank_jobs_put_back(node):
     await set_group(node, "team", users=["ann"])
-    for id in "abc":
+    for id in "abcd":
         await node.jobs.submit(id, ANN, OWN)
-    await node.publish("c", 1)
+    await node.publish("d", 1)
     await set_group(node, "team", running_jobs=2)
     await node.jobs.governor.enforce(time.time())
-    await owned(node, "a", "c")
+    await owned(node, "a", "b", "d")
     await node.jobs.cancel("a")
-    await owned(node, "b", "c")
+    await node.jobs.cancel("b")
+    await owned(node, "c", "d")
+
+
+async def test_no_job_follows_one_that_is_served_more_slowly(node):
+    await set_group(node, "heavy", users=["bob"], weight=5)
+    await node.jobs.submit("light", ANN, COUNT)
+    await node.jobs.submit("heavy", BOB, COUNT)
+    await node.jobs.submit("follower", ANN, COUNT)
+    await node.jobs.submit("urgent", ANN, Request(COUNT.sql, awaits_exact=True))
+    await owned(node, "light", "heavy", "urgent")
+
+
+async def test_a_jobs_time_is_counted_on_one_clock(node, monkeypatch):
+    await set_group(node, "everyone", job_seconds=300)
+    monkeypatch.setattr(pinning, "time", SimpleNamespace(time=lambda: time.time() - 600))
+    await node.jobs.submit("new", ANN, OWN)
+    await node.jobs.governor.enforce(time.time())
+    assert "new" in node.store.running
 
 
 async def test_a_queued_job_leads_no_other_and_stops_at_its_deadline(node):

@@ -189,7 +189,7 @@ REUSE = Shortcut(
     | features("Job.", "groups visible reads route")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
-    | features("Job.", "origins rests_on_types allowance")
+    | features("Job.", "origins rests_on_types allowance began versions")
     | features("Allowance.", "group weight cost round")
     | features("Request.", "label awaits_exact")
     | features("Pin.", "table synopsis lineage follows")

@@ -58,7 +58,10 @@ class Groups:
         self.all, self.usage = {EVERYONE: UNSET}, Usage(store)
         self._limits, self._listing = limits, dict[str, list[str]]()
         """The second has, by user, the groups that list them."""
+        self._store, self._seen = store, dict[str, float]()
+        """When each running job was first seen here, as its submit's clock may be another's."""
         store.mirror.listeners.append(self._follow)
+        store.listeners.append(self._note)
 
     def __getitem__(self, name: str) -> Group:
         """The jobs of one that has been dropped go by the default group's limits."""
@@ -96,12 +99,13 @@ class Groups:
         seconds = group.job_seconds or self._limits.job_seconds
         if not is_limited(job):
             return ""
-        if seconds and now > job.submitted + seconds:
+        age = now - self._seen.get(job.id, now)
+        if seconds and age > seconds:
             return f"it reached the limit of {seconds:g} s for a job"
         if group.job_cost and (progress.cost or 0.0) > group.job_cost:
             return f"it reached the limit of {group.job_cost:g} credits for a job"
         deadline = job.request.deadline
-        if progress.awaits == "turn" and deadline and now > job.submitted + deadline:
+        if progress.awaits == "turn" and deadline and age > deadline:
             return f"it could not meet its deadline of {deadline:g} s: {progress.message}"
         return self._overspent(name, now)
 
@@ -111,6 +115,12 @@ class Groups:
         return (
             f"the group {name} has spent its daily budget of {most:g} credits" if is_spent else ""
         )
+
+    def _note(self, id: str) -> None:
+        if id in self._store.running:
+            self._seen.setdefault(id, time.time())
+        else:
+            self._seen.pop(id, None)
 
     def _follow(self, changes: Mapping[str, Record | None]) -> None:
         if not (keys := [key for key in changes if key.startswith(GROUPS)]):

@@ -508,9 +508,9 @@ class Ownership:
     async def _require_compiled(self, owned: OwnedJob, last: Manifest | None) -> None:
         """Raises `Fenced` once the job's record says what it reads, and its route.
 
-        It lacks those after an upgrade, or once it is to write files.
+        It lacks those once it has moved to this edition, or to writing files.
         """
-        if self.moves and not owned.job.route and not (last and last.scanned):
+        if self.moves and owned.job.moves and not owned.job.route and not (last and last.scanned):
             compiled = _as_compiled(owned.job, await self._start(owned, last, only_compiles=True))
             await self._move(owned, self.moves.to_compiled(compiled, owned.epoch))
 

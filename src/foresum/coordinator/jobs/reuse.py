@@ -64,8 +64,9 @@ class Reuse:
             self._list(id)
         first: dict[str, str] = {}
         for id in self._askers.get(asked, ()):
-            progress = self._store.jobs[id].progress
-            if not _is_held_back(progress) and (progress.ended or self._is_before(id, job.id)):
+            other, progress = self._store.jobs[id]
+            is_over = progress.state != "running"
+            if not _is_held_back(progress) and (is_over or self._may_follow(job, other)):
                 first.setdefault(progress.state, id)
             if "exact" in first:
                 break
@@ -108,10 +109,14 @@ class Reuse:
                     break
         return None
 
-    def _is_before(self, id: str, other: str) -> bool:
-        """Only an earlier job is followed while it runs, or two could wait for each other."""
-        view = self._store.mirror.records
-        return revision_of(view, rules.JOB + id) < (revision_of(view, rules.JOB + other) or inf)
+    def _may_follow(self, job: Job, running: Job) -> bool:
+        """Not one that workers serve more slowly. Nor a later one, which may be following it."""
+        own, other = (
+            revision_of(self._store.mirror.records, rules.JOB + j.id) for j in (job, running)
+        )
+        is_as_heavy = running.allowance.weight >= job.allowance.weight
+        is_as_urgent = running.request.awaits_exact >= job.request.awaits_exact
+        return is_as_heavy and is_as_urgent and other < (own or inf)
 
     def _stand_in_for(self, job: Job) -> StandIn | None:
         leader = self.leader(job)

@@ -262,6 +262,7 @@ class Coordinator:
                 parts.create_task(self._unloads.run(self._is_first_fit))
                 parts.create_task(self._litter.run(self._is_first_fit))
                 parts.create_task(self._unloads.note_mounts(self._is_first_fit))
+                parts.create_task(self.jobs.drafting.leases.run(self.member.name))
                 parts.create_task(self._cleaner.run())
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())

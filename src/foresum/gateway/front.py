@@ -5,7 +5,8 @@ sends clients elsewhere. If it is only slow, queries take a `detour`.
 """
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from inspect import isawaitable
 from itertools import count
@@ -18,7 +19,7 @@ from foresum.model.errors import NotFound, Unavailable, Unwanted
 from foresum.model.messages import service
 from foresum.model.messages.control import GetBlob
 from foresum.model.messages.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
-from foresum.model.messages.transactions import Interrupt
+from foresum.model.messages.transactions import Interrupt, StillHeld
 from foresum.model.sql.statements import opens_a_write
 from foresum.wire import WHILE_ALIVE, Handlers
 
@@ -60,9 +61,12 @@ class Tickets:
         self._numbers = count()
         self.cancels: dict[bytes, Callable[[], None]] = {}
         """By each Postgres connection's key, what tells it that its client no longer waits."""
+        self.holders: dict[str, Callable[[list[str]], Iterable[str]]] = {}
+        """By each one's label, what tells which of its jobs it still needs."""
         self.handlers: Handlers = {
             IsWaiting: lambda _, asked: self._is_waiting(asked.ticket),
             Interrupt: lambda _, asked: self._interrupt(asked.key),
+            StillHeld: lambda _, asked: self._still_held(asked.jobs),
         }
 
     @contextmanager
@@ -80,6 +84,12 @@ class Tickets:
             cancel()
         return cancel is not None
 
+    def _still_held(self, jobs: list[str]) -> list[str]:
+        own, length = defaultdict[str, list[str]](list), len(service.label_of(b""))
+        for job in jobs:
+            own[job[:length]].append(job)
+        return [job for x in own.keys() & self.holders.keys() for job in self.holders[x](own[x])]
+
     def _is_waiting(self, ticket: int) -> bool:
         return ticket in self._open and self._open[ticket]()
 
@@ -90,6 +100,7 @@ class Front:
         self._quick, self._bulk, self._disk = quick, bulk, BlobReader(blobs)
         self.ticket, self.versions = tickets.issue, Versions(self.blob)
         self.handlers, self.cancels = tickets.handlers, tickets.cancels
+        self.holders = tickets.holders
         self.detour: Line | None = None
 
     async def ask(self, ask: Ask[R]) -> R:

@@ -23,8 +23,9 @@ every write to that name removes, and it stores its table only if the intent sti
 An INSERT or a DELETE is an edit. It writes the mark of a refresh, so edits do not shut out each
 other, though a DELETE heeds those that came before its query. Each removes the table's intents.
 
-A statement that takes effect has its job for a receipt. One that is refused has a receipt that only
-attempts from before it are held to, as its job's id may be used again.
+A statement that is accepted or refused has a receipt that outlasts its job. Only attempts from
+before that are held to it, as the job's id may be used again. Those of accepted ones are so many
+that they have a floor of their own.
 
     catalog/receipts/<call>                how the call ended
     catalog/marks/<table>                  the series of the last call on it, at its revision
@@ -32,6 +33,8 @@ attempts from before it are held to, as its job's id may be used again.
     catalog/marks/<table>/paused           see `pausing`
     catalog/intents/<table>/<user>/<job>   the series of a job that is to make it
     catalog/floor
+    cluster/accepted/<statement>
+    cluster/accepted-floor
 
 There is no network, disk or clock here, as in `foresum.coordinator.jobs.rules`.
 """
@@ -51,6 +54,7 @@ from foresum.model.messages.api import SINCE_HEADER, Failure
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
 INTENTS = "catalog/intents/"
+ACCEPTED, ACCEPTED_FLOOR, KEPT_ACCEPTED = "cluster/accepted/", "cluster/accepted-floor", 16_384
 KEPT = 4096
 """Receipts and marks together. Only a client that names no revision depends on the number."""
 REMOVED_AT_ONCE = 50
@@ -79,6 +83,8 @@ class Call(NamedTuple):
     heeds_refreshes: bool = True
     refusal: str = ""
     """Of a statement that may have other attempts: the key that says that one was refused."""
+    edits_since: int = 0
+    """Refreshes and edits up to this revision do not fence it, though they came after `since`."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):
@@ -127,15 +133,14 @@ def require_turn(view: View, call: Call) -> None:
     mark = view.get(mark_key(call.table))
     if call.since < floor_of(view):
         if not call.series:
-            raise Refused(
-                f"the call is too old to tell whether it has changed {call.table} already"
-            )
+            raise _too_old(call)
         if mark is None and key_of(call.table) in view:  # a connection outlives many marks
             raise Fenced(written)
     if mark and call.since < mark.revision and not call.series == mark.value.decode() != "":
         raise Fenced(written)
     last = view.get(_refreshed_key(call.table)) if _heeds_refreshes(call) else None
-    if last and call.since < last.revision and not call.series == last.value.decode() != "":
+    since = max(call.since, call.edits_since)
+    if last and since < last.revision and not call.series == last.value.decode() != "":
         raise Fenced(written)
 
 
@@ -149,6 +154,25 @@ def take_turn(view: View, call: Call, is_marked: bool = True) -> Change:
         {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)} | heeded,
         {mark: call.series.encode()} if is_marked else {},
     )
+
+
+def accepting(view: View, call: Call) -> Change:
+    """For the commit that records a statement's job. An earlier attempt's may have expired."""
+    if not call.refusal:
+        return Change({}, {})
+    key, floor = ACCEPTED + call.refusal.rpartition("-")[2], floor_of(view, ACCEPTED_FLOOR)
+    if (call.since or 0) < (at := revision_of(view, key)):
+        raise Refused(
+            f"job {call.id} ran this statement, and has been deleted. To run it a second time, "
+            f"give it another id, or a new revision in {SINCE_HEADER}"
+        )
+    if call.since is not None and call.since < floor:
+        raise _too_old(call)
+    return Change({key: at, ACCEPTED_FLOOR: revision_of(view, ACCEPTED_FLOOR)}, {key: b""})
+
+
+def _too_old(call: Call) -> Refused:
+    return Refused(f"the call is too old to tell whether it has changed {call.table} already")
 
 
 def take_turn_to_edit(view: View, call: Call) -> Change:
@@ -187,15 +211,21 @@ def together(*changes: Change) -> Change:
     return whole
 
 
-def expire(view: View, kept: int = KEPT) -> Change | None:
+def expire(view: View, kept: int = KEPT, accepted: int = KEPT_ACCEPTED) -> Change | None:
     """Remove some of the oldest receipts and marks, if there are too many."""
-    written = [(view[key].revision, key) for key in keys_under(view, RECEIPTS, MARKS)]
-    if len(written) <= kept:
+    return _expire(view, keys_under(view, RECEIPTS, MARKS), kept, FLOOR) or _expire(
+        view, keys_under(view, ACCEPTED), accepted, ACCEPTED_FLOOR
+    )
+
+
+def _expire(view: View, keys: list[str], kept: int, floor: str) -> Change | None:
+    if len(keys) <= kept:
         return None
-    oldest = {key: at for at, key in sorted(written)[: min(REMOVED_AT_ONCE, len(written) // 2)]}
-    floor = max(floor_of(view), *oldest.values())
-    return Change(oldest | {FLOOR: revision_of(view, FLOOR)}, {FLOOR: encode(floor)}, tuple(oldest))
+    written = sorted((view[key].revision, key) for key in keys)
+    oldest = {key: at for at, key in written[: min(REMOVED_AT_ONCE, len(written) // 2)]}
+    put = {floor: encode(max(floor_of(view, floor), *oldest.values()))}
+    return Change(oldest | {floor: revision_of(view, floor)}, put, tuple(oldest))
 
 
-def floor_of(view: View) -> int:
-    return decode(view[FLOOR].value, int) if FLOOR in view else 0
+def floor_of(view: View, key: str = FLOOR) -> int:
+    return decode(view[key].value, int) if key in view else 0

@@ -41,6 +41,7 @@ from foresum.model.errors import (
 )
 from foresum.model.job import Job
 from foresum.model.messages.api import Outline
+from foresum.model.messages.transactions import LEASES
 from foresum.model.snapshot import Answer, Manifest
 from foresum.model.table import Table
 from foresum.model.table_files import FOLDERS, MOUNTS, ROOT, Folder
@@ -74,8 +75,6 @@ SWEEP_SECONDS, SUBMIT_SECONDS = 2.0, 120.0
 """A submit that has not recorded its job after the second of these must begin again."""
 RETRY_SECONDS, LOOK_SECONDS, CLOSE_SECONDS = 1.0, 30.0, 120.0
 MOST_WORKERS, FOREIGN_SECONDS = 32, 86_400.0
-HELD_SECONDS = 86_400.0
-"""For so long, the files of a transaction or of a temporary table are kept."""
 REPORT = pa.schema({"path": "string", "files": "int64", "rows": "int64", "bytes": "int64"})
 log = logging.getLogger(__name__)
 
@@ -363,7 +362,7 @@ class Unloads:
         status, age = self._store.jobs.get(staging.job), time.monotonic() - self._seen[key]
         is_running = status and status.progress.state == "running"
         if is_held(staging, self._store):
-            is_wanted = age < HELD_SECONDS
+            is_wanted = LEASES + staging.job in self._records
         elif status and _is_of(staging, status.job):
             is_wanted = bool(is_running)
         else:  # its job may yet be recorded with it, or move to it

@@ -20,12 +20,15 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.jobs import rules, versions
+from foresum.coordinator.jobs.client_liveness import while_wanted
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.tables.service import Catalog
+from foresum.coordinator.writes.batches import Check as Check
+from foresum.coordinator.writes.batches import Rule as Rule
+from foresum.coordinator.writes.batches import Writes
 from foresum.coordinator.writes.contents import Overtaken
-from foresum.coordinator.writes.drafting import Check as Check
-from foresum.coordinator.writes.drafting import Drafting, Writes
-from foresum.coordinator.writes.drafting import Rule as Rule
+from foresum.coordinator.writes.drafting import Drafting
+from foresum.coordinator.writes.rivals import Rivals
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import revision_of
@@ -75,13 +78,19 @@ class Changes:
     def __init__(self, store: JobStore, catalog: Catalog, drafting: Drafting) -> None:
         self._store, self._catalog, self._records = store, catalog, store.mirror.records
         self.drafting, self.contents = drafting, drafting.contents
+        self.rivals, self.leases = Rivals(store, catalog.turns), drafting.leases
 
     async def call(self, id: str, caller: Caller, change: Change, sql: str, sent: Sent) -> Call:
-        """An INSERT undoes nothing, so it need not know of the other edits, nor have a date."""
+        """An INSERT undoes nothing, so it need not know of the other edits, nor have a date.
+
+        Nor need a connection's DELETE, whose date may be as old as the connection.
+        """
         key_of(change.name)
         call = Call(id, change.name, sent.since, True, sent.since is None, (), sent.series, caller)
         if change.verb == "insert":
             call = call._replace(is_undated=False, heeds_refreshes=False)
+        elif change.verb == "delete" and sent.series:
+            call = call._replace(heeds_refreshes=False)
         if not sent.series:  # a Postgres statement has only one attempt
             digest = hashlib.sha256(encode((id, caller.user, sql))).hexdigest()
             call = call._replace(refusal=f"{receipts.RECEIPTS}refused-{digest[:32]}")
@@ -89,6 +98,7 @@ class Changes:
 
     async def refuse(self, call: Call, error: Error) -> None:
         """Shut out its other attempts, unless one has recorded its job. The store then has that."""
+        self.rivals.release(call.series or call.id)
         receipt, key = encode(receipts.Receipt(failure=Failure.of(error))), rules.PROGRESS + call.id
         if call.refusal and not call.is_undated:
             refusal = Commit({key: 0}, {call.refusal: receipt})
@@ -104,10 +114,20 @@ class Changes:
 
     async def find_in_turn(self, statement: Statement) -> tuple[bool, Entry | None]:
         """Also raises if it comes too late. The mirror must have caught up."""
-        change, caller, call, _ = statement
+        change, caller, call, require_caller = statement
         is_needed, entry = await self.find(caller, change)
-        if is_needed:
-            self._turn(change, call)
+        if call.series and change.verb == "delete" and not change.is_temporary:
+            async with while_wanted(require_caller):
+                await self.rivals.before_delete(call)
+            await self._store.mirror.sync()
+            is_needed, entry = await self.find(caller, change)
+        try:
+            if is_needed:
+                self._turn(change, call)
+        except Fenced:
+            if entry and not call.series:
+                await self.rivals.after_refusal(call)
+            raise
         return is_needed, entry
 
     async def record_turn(self, statement: Statement, found: Entry | None, rule: Rule) -> None:
@@ -117,6 +137,7 @@ class Changes:
         def with_turn(records: Records) -> Commit | None:
             if (own := rule(records)) is None:
                 return None
+            own = receipts.together(own, receipts.accepting(records, call), self.leases.of(call.id))
             turn = self._turn(change, call, is_marked=caller.uncommitted is None)
             if change.is_edit or change.is_temporary:
                 return receipts.together(own, turn)
@@ -128,15 +149,22 @@ class Changes:
             return receipts.together(own, Commit({}, intent), turn)
 
         await self._store.settle(with_turn)
+        self.rivals.release(call.id)
 
     async def apply(self, statement: Statement, view: View | None, rule: Rule) -> None:
         """Carry out one that has no rows, or has nothing to do."""
         change, caller, call, require_caller = statement
         if caller.uncommitted:  # its transaction will find that it has no rows
             return await self._store.settle(rule)
-        calls = partial(_for_table, call)
-        steps = [Step(change, view=view)]
-        return await self.drafting.commit(Writes(caller, steps, rule, calls, require_caller))
+
+        def with_receipt(records: Records) -> Commit | None:
+            own = rule(records)
+            return own and receipts.together(own, receipts.accepting(records, call))
+
+        calls, steps = partial(_for_table, call), [Step(change, view=view)]
+        with self.rivals.working(call.id):
+            await self.drafting.commit(Writes(caller, steps, with_receipt, calls, require_caller))
+        return self.rivals.release(call.id)
 
     async def published(self, job: Job, manifest: Manifest) -> Manifest:
         """Once it has taken effect, a job whose answer is not the table only counts its rows."""
@@ -161,10 +189,20 @@ class Changes:
         steps = [Step(Change(edit.verb if edit else "create", "table", name, replaces), job.id)]
         calls, answers = partial(_for_table, Call(job.id, name)), {job.id: manifest}
         try:
-            await self.drafting.commit(Writes(caller, steps, rule, calls, assume_waiting, answers))
+            writes = Writes(caller, steps, rule, calls, assume_waiting, answers, holder=job.id)
+            await self.drafting.commit(writes)
         except Overtaken as error:
+            if not rule(self._records):  # which raises unless the job is still ours
+                return None
+            epoch, table = (
+                self._store.status(job.id).progress.epoch,
+                self._catalog.access.entry(name),
+            )
+            if await self.rivals.run_again(job, epoch, table):
+                raise Fenced(f"job {job.id} runs again, as {error}") from None
+            self.rivals.release(job.id)
             raise TableError(str(error)) from None
-        return None
+        return self.rivals.release(job.id)
 
     async def commit(self, ask: CommitSteps, require_caller: Check) -> None:
         """Its receipt shares the commit, so a repeat finds out how an attempt ended."""
@@ -180,15 +218,31 @@ class Changes:
             expect |= versions.unchanged(records, ask.read, self._catalog.access.entry)
             return Commit(expect, {receipt: encode(receipts.Receipt())})
 
-        def calls(name: str) -> Call:
-            since = ask.since.get(name.lower())
-            return Call(ask.id, name, since, series=ask.series, caller=ask.caller)
-
         steps = ask.caller.uncommitted.lasting
+        calls = partial(self._call_in, ask, steps)
+        writes = Writes(ask.caller, steps, rule, calls, require_caller, holder=ask.series)
         try:
-            await self.drafting.commit(Writes(ask.caller, steps, rule, calls, require_caller))
+            with self.rivals.working(ask.series):
+                await self.drafting.commit(writes)
         except Overtaken as error:
             raise Fenced(f"{error}. Send the transaction again if you still want it") from None
+        finally:
+            self.rivals.release(ask.series)
+
+    def _call_in(self, ask: CommitSteps, steps: list[Step], name: str) -> Call:
+        """A table that goes with its schema has the schema's date, if that is the earlier.
+
+        Edits are fenced only by those that came once the first had begun, and a lone one by none.
+        """
+        name, dropped = name.lower(), (s.change for s in steps if s.change.tag == "DROP SCHEMA")
+        above = [key for each in dropped if name.startswith(key := each.dated[0].lower())]
+        since = min((ask.since[n] for n in (name, *above) if n in ask.since), default=None)
+        call = Call(ask.id, name, since, series=ask.series, caller=ask.caller)
+        own = [step for step in steps if name in map(str.lower, step.change.names)]
+        if above or not (own and all(step.change.is_edit for step in own)):
+            return call
+        began = revision_of(self._records, rules.JOB + own[0].job)
+        return call._replace(heeds_refreshes=len(own) > 1, edits_since=began)
 
     async def view_of(
         self, user: str, sql: str, reads: list[str], mentions: list[str], outline: Outline

@@ -1,6 +1,7 @@
 """Chooses the ended jobs that are past the limits on what is kept.
 
-They expire in the order in which the ledger says they ended. No wall clock is trusted.
+They expire in the order in which the ledger says they ended. No wall clock is trusted. Those whose
+rows a connection holds are not counted.
 """
 
 from collections.abc import Iterator, Mapping
@@ -11,6 +12,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import Status
 from foresum.ledger import View
 from foresum.model.config import Limits
+from foresum.model.messages.transactions import LEASES
 
 
 class Kept(NamedTuple):
@@ -53,7 +55,7 @@ def excess(kept: Kept, blob_sizes: Mapping[str, int], limits: Limits, horizon: i
     ended = {  # a restore loads many in one commit
         id: (view[rules.PROGRESS + id].revision, progress.ended or 0.0)
         for id, (_, progress) in kept.jobs.items()
-        if progress.state != "running"
+        if progress.state != "running" and LEASES + id not in view
     }
     size, ids = 0, []
     for count, id in enumerate(sorted(ended, key=ended.__getitem__, reverse=True), 1):

@@ -15,13 +15,14 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.blobs import Blobs
-from foresum.coordinator.access.rules import given_guard, is_given, seen_in
+from foresum.blobs import Blobs, owns_drafts
+from foresum.coordinator.access.rules import Access, given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes.drafting import Drafting
+from foresum.ledger.indexed import Records
 from foresum.model.catalog import information
 from foresum.model.catalog.access import Caller, Seen
 from foresum.model.catalog.entry import Entry, View, is_name
@@ -70,12 +71,17 @@ class Resolver:
         }
         """By a name such as `system.jobs`."""
 
+    @owns_drafts
     async def resolve(self, caller: Caller, request: Request, names: list[str]) -> Resolved:
-        """With neither a view nor a given table, it does not wait."""
+        """All at one revision. With no view, given table or write of its own, it does not wait."""
         entries, due = dict[str, Entry](), list(names)
+        view: Records | None = None
+        has_written = caller.uncommitted and caller.uncommitted.steps
         for name in due:
             if table_key(name) not in map(table_key, entries):
-                entry = entries[name] = await self.entry(caller, name)
+                if view is None and (has_written or is_given(name)):
+                    (view := Records()).update(self._store.mirror.records)  # as it is about to wait
+                entry = entries[name] = await self.entry(caller, name, view)
                 due += entry.view.reads if entry.view else ()
                 require_lasting(caller, name, entry.view.reads if entry.view else ())
         return await self.spelled(caller, request, entries)
@@ -163,8 +169,9 @@ class Resolver:
                     f"A query of {name} is not supported after a write. Commit it first"
                 )
 
-    async def entry(self, caller: Caller, name: str) -> Entry:
-        if caller.uncommitted and (draft := await self._drafting.draft_of(caller, name)):
+    async def entry(self, caller: Caller, name: str, view: Records | None = None) -> Entry:
+        """In that view of the ledger, or else in the mirror."""
+        if caller.uncommitted and (draft := await self._drafting.draft_of(caller, name, view)):
             return await self._drafting.to_pin(draft, name)
         if provider := self.providers.get(name):
             jobs = dict(self._store.jobs) if name == JOBS else {}  # one may be deleted meanwhile
@@ -176,7 +183,7 @@ class Resolver:
             schema = name.partition(".")[0]
             known = ", ".join(each for each in self.providers if each.startswith(schema))
             raise NotFound(f"there is no table {name}, only {known}")
-        return self._catalog.access.table(caller, name)
+        return (self._access if view is None else Access(view)).table(caller, name)
 
     def _shown(
         self, caller: Caller, name: str, rows: pa.Table, jobs: dict[str, Status]

@@ -29,7 +29,7 @@ from foresum.model.messages.transactions import (
     ListSchemas,
     TryStep,
 )
-from foresum.model.sql.statements import opens_a_write
+from foresum.model.sql.statements import opens_a_change, opens_a_write
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +63,8 @@ class JobAnswers:
 
     async def _submit(self, visit: Visit, ask: service.Submit) -> JobInfo:
         id, caller, waits = ask.id, ask.caller, partial(visit.require_caller, ask.ticket)
+        if caller.uncommitted is not None and opens_a_change(ask.request.sql):
+            self._jobs.drafting.leases.note(id, visit.link)
         status = await self._jobs.submit(id, caller, ask.request, waits, ask.sent, visit.shown)
         recorded = status.job.written or status.job.request
         if status.job.user != caller.user or not _is_same(recorded, ask.request):

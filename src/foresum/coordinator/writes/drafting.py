@@ -25,12 +25,10 @@ from foresum.coordinator.jobs.purged_jobs import origins_by_id
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes import litter
-from foresum.coordinator.writes.batches import Check as Check
-from foresum.coordinator.writes.batches import Inserts
-from foresum.coordinator.writes.batches import Rule as Rule
-from foresum.coordinator.writes.batches import Writes as Writes
+from foresum.coordinator.writes.batches import Inserts, Writes
 from foresum.coordinator.writes.contents import Answered, Contents, Keep, Overtaken
 from foresum.coordinator.writes.draft import Draft, detached
+from foresum.coordinator.writes.leases import Leases
 from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import fits, require_fit, revision_of
@@ -57,7 +55,7 @@ class Drafting:
         self, limits: Limits, store: JobStore, manifests: Manifests, catalog: Catalog
     ) -> None:
         self._store, self._manifests = store, manifests
-        self._inserts = Inserts(store.mirror.records)
+        self._inserts, self.leases = Inserts(store.mirror.records), Leases(store.mirror)
         self._catalog, self._records = catalog, store.mirror.records
         self._entries: Entries = catalog.entries
         self.contents = Contents(

@@ -98,6 +98,7 @@ class Conversation:
         self._statements: dict[str, Statement] = {}
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
+        self._is_writing = False
         self._catch_up = partial(front.ask, GetRevision(session.caller))
         self._sent_after = reader.sent_after
         """The time of the last reply that can have come before the message in hand was sent."""
@@ -115,11 +116,16 @@ class Conversation:
 
     async def run(self) -> None:
         self._front.cancels[self.key] = self._outcomes.cancel
+        self._front.holders[self._outcomes.label] = self._still_held
         self._chores.start(self._hear_cancels())
         try:
             await self._converse()
         finally:
-            del self._front.cancels[self.key]
+            del self._front.cancels[self.key], self._front.holders[self._outcomes.label]
+
+    def _still_held(self, jobs: list[str]) -> set[str]:
+        """The last may be yet to become a step."""
+        return {*self._transaction.jobs_held().intersection(jobs), *jobs[-1:] * self._is_writing}
 
     async def _hear_cancels(self) -> None:
         with suppress(Error):
@@ -404,10 +410,14 @@ class Conversation:
         if change := await aside(len(tokens), change_of, loading.opening(tokens)):
             transaction.require_writable(change.tag)
             await self._runner.begin_query()
-            if loading.is_load(tokens):
-                tag, warnings = await self._runner.load(change, tokens, params, self._most)
-            else:
-                tag, warnings = await self._runner.write(change, tokens, params)
+            self._is_writing = True
+            try:
+                if loading.is_load(tokens):
+                    tag, warnings = await self._runner.load(change, tokens, params, self._most)
+                else:
+                    tag, warnings = await self._runner.write(change, tokens, params)
+            finally:
+                self._is_writing = False
             self._warn(warnings)
             return tag
         if place_of_destination(tokens):

@@ -76,6 +76,14 @@ class Transaction:
         """Whether its level calls for one snapshot."""
         return self._settings.get(LEVEL) in LEVELS[2:]
 
+    def jobs_held(self) -> set[str]:
+        """With those that a rollback would bring back."""
+        versions = {
+            id(each.held): each.held
+            for each in (self.writes, *(s.writes for s in self._savepoints))
+        }
+        return {step.job for held in versions.values() for step in held.steps}
+
     def sync(self) -> bytes:
         """End an implicit transaction. Gives the status that clients are told."""
         if not self.is_block:

@@ -85,7 +85,7 @@ class Writes(NamedTuple):
         """
         fences = {}
         for name, since in self.since.items():
-            own = [s for s in self.held.lasting if name in map(str.lower, s.change.names)]
+            own = [s for s in self.held.lasting if name in map(str.lower, s.change.dated)]
             older = min(since, dates.of(name)) if sent_after < self.answered else since
             is_held = own and own[0].job and (own[0].change.verb == "create" or not own[1:])
             if any(s.change.verb != "insert" for s in own) and not (is_held and older == since):

@@ -1,12 +1,14 @@
 """What a Postgres connection needs besides jobs: to commit its writes, and to hear of a cancel."""
 
-from msgspec import field
+from msgspec import Struct, field
 
 from foresum.model.catalog.access import Step
 from foresum.model.catalog.schemas import Schema
 from foresum.model.messages.service import Ask, UsersAsk
 
 OF_FILES = "files "
+LEASES = "cluster/leases/"
+"""By job: see `coordinator.writes.leases`."""
 
 
 class TryStep(UsersAsk[tuple[Step | None, int]], frozen=True):
@@ -60,6 +62,12 @@ class GetTypes(UsersAsk[dict[str, str]], frozen=True):
 
 class ListSchemas(UsersAsk[list[Schema]], frozen=True):
     pass
+
+
+class StillHeld(Struct, frozen=True):
+    """Asks a gateway which of these its connections still need. They are in the order of submit."""
+
+    jobs: list[str]
 
 
 class HearCancels(Ask[None], frozen=True):

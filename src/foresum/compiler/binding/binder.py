@@ -281,10 +281,11 @@ def _stand_in(name: str, table: TableFacts) -> str:
 
 
 @contextmanager
-def stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
+def stopped_clock(engine: Engine, sql: str, now: float, home: str = "temp") -> Iterator[None]:
     """Hide the functions for the present behind macros.
 
-    So DuckDB itself decides where a word such as `current_date` is a column.
+    So DuckDB itself decides where a word such as `current_date` is a column. A stream sees
+    only those whose `home` is `memory`.
     """
     words = set(re.findall(r"[a-z_]+", sql.lower()))
     macros: dict[str, str] = {}
@@ -298,11 +299,12 @@ def stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
         }
     try:
         for name, body in macros.items():
-            engine.execute(f"CREATE OR REPLACE TEMP MACRO {quote(name)}{body}")
+            temporary = "TEMP" * (home == "temp")
+            engine.execute(f"CREATE OR REPLACE {temporary} MACRO {quote(name)}{body}")
         yield
     finally:
         for name in macros:
-            engine.execute(f"DROP MACRO IF EXISTS temp.{quote(name)}")
+            engine.execute(f"DROP MACRO IF EXISTS {home}.{quote(name)}")
 
 
 def _read(reader: Reader, plan: Node, columns: list[Column], text: Text, is_whole: bool) -> Tree:

@@ -124,7 +124,7 @@ class Jobs:
 
     async def versions(self, ask: GetVersions) -> dict[str, str]:
         if ask.job:
-            return versions_read((await self.status(ask.job)).job)
+            return versions_read((await self.status(ask.job)).job, self._catalog.access.entry)
         await self._store.mirror.sync()
         return {
             each.name.lower(): version_of(each) for each in self._catalog.access.tables(ask.caller)

@@ -38,10 +38,12 @@ def versions_pinned(caller: Caller, entries: Mapping[str, Entry], stored: Stored
     }
 
 
-def versions_read(job: Job) -> dict[str, str]:
-    """One that has moved to newer files has read a version that no other job is known to have."""
-    mark = f" {job.id}" * (job.moves > job.rehomed)
-    return {name: each + mark * is_of_files(each) for name, each in job.versions.items()}
+def versions_read(job: Job, stored: Stored) -> dict[str, str]:
+    """A job that has moved may have read any version since, which no other is known to have."""
+    return {
+        name: f"{each} {job.id}" if job.moves and version_of(stored(name)) != each else each
+        for name, each in job.versions.items()
+    }
 
 
 def unchanged(records: Records, read: Mapping[str, str], stored: Stored) -> dict[str, int]:

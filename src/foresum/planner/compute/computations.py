@@ -132,7 +132,7 @@ def plan_of(engine: Engine, source: Source) -> Plan:
     job, table = source.job, source.table
     engine.use_time_zone("UTC")
     layout = job.narrow(table.name, table.layout)
-    args, is_stage = (table.name, layout, source.lookups, job.submitted), STAGE_MARK in job.id
+    args, is_stage = (table.name, layout, source.lookups, job.now), STAGE_MARK in job.id
     (basis, parts), names = _parts_of(source), [column.name for column in layout.columns]
     if parts and (plan := PLANS.recall(basis, parts, names)):
         with pointing_into(job.request.sql):

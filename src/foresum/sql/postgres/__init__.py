@@ -10,6 +10,7 @@ journal/bugs/clients/postgres-sql-had-duckdbs-meaning.md says how the forms were
 import re
 from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
+from hashlib import sha256
 from itertools import chain, filterfalse
 
 import pyarrow as pa
@@ -38,7 +39,7 @@ from foresum.sql.postgres import (
     zeros,
 )
 from foresum.sql.postgres.binding import filled, with_stand_ins
-from foresum.sql.postgres.kinds import LISTING, TRACED, kinds_of_columns
+from foresum.sql.postgres.kinds import LISTING, TRACED, is_extract, kinds_of_columns
 from foresum.sql.postgres.origins import output_name
 from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, with_operands
 from foresum.sql.syntax.check import check
@@ -86,12 +87,13 @@ def translate(
 
     It may also read the `given` rows, and the engine's own views. `also` is as for `check`.
     `views` has the queries of those among `columns`, and `made` the kinds of numbers in those that
-    queries made. `makes` is "table" or "view" if this query is to become one.
+    queries made. `makes` is "table" or "view" if this query is to become one, and else the verb
+    of any statement that it is in.
     """
     with pointing_into(sql):
         reading = Reading(engine, sql, params, columns, given, _TYPED, views, made)
         reading.is_tools, reading.is_view = is_tools, makes == "view"
-        reading.is_table = makes == "table"
+        reading.is_table = makes in ("table", "insert")
         sides = bounds.take_out(reading, is_shown=not makes)
         check(query := reading.query, also)
         is_renamed = bool(sides) | names.has_public(sql) | names.name_sought_items(reading)
@@ -111,7 +113,7 @@ def translate(
         long = precision.Precision(reading)
         shown, used = list(long.shown(numerics)) * (not makes), long.due()
         doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
-        kinds = list(kinds_of_columns(reading)) if makes else []
+        kinds = list(kinds_of_columns(reading)) if makes in ("table", "view") else []
         kinds += texts.bounded_columns(reading) if makes == "table" else ()
     with _noting(sql, refusals):
         for node, new in chain(ordering.nulls_first(reading), names.other_cases(reading)):
@@ -124,7 +126,7 @@ def translate(
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
     marks = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
-    meant = unparse(engine, query) if changes or is_renamed else sql
+    meant = _printed(engine, reading) if changes or is_renamed else sql
     return Translation(
         sql=_with_nulls_as_text(engine, meant, columns, params) if makes == "table" else meant,
         spent=sorted(reading.marks - marks),
@@ -134,6 +136,15 @@ def translate(
         refusal=next(iter(refusals), doubt),
         kinds={name or output_name(item): kind for name, item, kind in kinds},
     )
+
+
+def _printed(engine: Engine, reading: Reading) -> str:
+    """DuckDB prints `extract` as `date_part`, which a view's readers would take for a float."""
+    stand_in = f"extract_{sha256(reading.sql.encode()).hexdigest()}"
+    for node in walk(reading.query) if reading.is_view else ():
+        if is_extract(reading, node):
+            node |= {"function_name": stand_in, "qualified_name": {"path": [stand_in]}}
+    return re.sub(rf"{stand_in}\(('[^']*'),", r"extract(\1 FROM", unparse(engine, reading.query))
 
 
 def _with_nulls_as_text(

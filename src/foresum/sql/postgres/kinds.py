@@ -71,7 +71,7 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
     if form in ("ARRAY_EXTRACT", "unnest") and type == "DOUBLE":
         return Kind.NUMERIC if holds_numerics(reading, operands(node)[0]) else Kind.FLOAT
     if form == "date_part":
-        return Kind.NUMERIC if reading.written(node).startswith("extract") else Kind.FLOAT
+        return Kind.NUMERIC if is_extract(reading, node) else Kind.FLOAT
     if form == "CAST" and (_target(node) == "DECIMAL" or is_marked(reading, node)):
         return Kind.NUMERIC
     if form in TRACED and (kind := _of_call(reading, node)) not in (Kind.UNTYPED, Kind.OTHER):
@@ -79,6 +79,10 @@ def kind_of(reading: Reading, node: Source, outer: str = "") -> Kind:
     if form == "quantile_cont" and type.startswith("DECIMAL"):
         return Kind.FLOAT
     return _of_type("INTEGER" if type in _WIDE and form in _SHORT else type)
+
+
+def is_extract(reading: Reading, node: Node) -> bool:
+    return form_of(node) == "date_part" and reading.written(node).startswith("extract")
 
 
 def items_of(reading: Reading, array: Source) -> Iterator[tuple[Reading, Source]]:

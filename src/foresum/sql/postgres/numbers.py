@@ -201,8 +201,8 @@ def _cast(reading: Reading, node: Node) -> Node | None:
         case "DECIMAL", [_, *scale]:
             return _to_places(reading, node, next(map(reading.whole, scale), 0) or 0)
         case name, _ if re.fullmatch(r"U?(TINY|SMALL|BIG|HUGE)?INT(EGER|[248])?", name):
-            if text := _written_long(reading, child):
-                return node | {"child": reading.write(f"'{text}'")}
+            if text := written_long(reading, child):
+                return node | {"child": text}
             if whole := made_whole(reading, child):
                 return node | {"child": whole}
     return None
@@ -213,26 +213,31 @@ def _to_places(reading: Reading, cast: Node, places: int) -> Node | None:
 
     A value that may be estimated is cast by its text only if it has so many places.
     """
-    if text := _written_long(reading, child := cast["child"]):
-        return cast | {"child": reading.write(f"'{text}'")}
+    if text := written_long(reading, child := cast["child"]):
+        return cast | {"child": text}
     if not is_in_double(reading, child):
         return None
     nudged = _nudged("round", places)
     if not reading.is_table and places <= FEW_PLACES:
         return cast | {"child": reading.write(nudged, child)}
-    text = _FIFTEEN_DIGITS
+    shown = _FIFTEEN_DIGITS
     if kind_of(reading, child) != Kind.FLOAT:
-        text = f"CASE WHEN abs(_0) < 1e14 THEN {text} ELSE CAST(_0 AS VARCHAR) END"
-    return cast | {"child": reading.write(text, child)}
+        shown = f"CASE WHEN abs(_0) < 1e14 THEN {shown} ELSE CAST(_0 AS VARCHAR) END"
+    return cast | {"child": reading.write(shown, child)}
 
 
-def _written_long(reading: Reading, number: Node) -> str | None:
-    """A `numeric` constant in full, if DuckDB would take it for a float."""
-    if reading.is_quoted(number) or not isinstance(text := _constant(reading, number), str):
+def written_long(reading: Reading, number: Node) -> Node | None:
+    """The text of a `numeric` constant, if DuckDB would take that for a float."""
+    origin = reading.origin(number)
+    if reading.is_quoted(origin) or not isinstance(text := _constant(reading, origin), str):
         return None
     is_long = "e" in text.lower() or len(text) > MOST_DIGITS
-    values = (x for x in _numbers(text) if is_long and x.is_finite() and abs(x.adjusted()) < 400)
-    return next((f"{value:f}" for value in values), None)
+    for value in (
+        x for x in _numbers(text) if is_long and x.is_finite() and abs(x.adjusted()) < 400
+    ):
+        where_given = "{}" if origin is number else "CASE WHEN _0 IS NOT NULL THEN {} END"
+        return reading.write(where_given.format(f"'{value:f}'"), number)
+    return None
 
 
 def made_whole(reading: Reading, number: Node) -> Node | None:
@@ -250,11 +255,14 @@ def _bare_cast(reading: Reading, node: Node) -> Node | None:
     value = f"{value:.15g}" if isinstance(value, float) else value  # as Postgres casts a float
     if not is_real and (constant := list(_numbers(value))):
         type = _deciding(reading, node, constant[0]) or _holding(constant)
+        if type != "DOUBLE" and (text := written_long(reading, child)):
+            return _recast(reading, node | {"child": text}, type)
         return None if type == "DECIMAL" else _recast(reading, node, type)
     if (type := reading.type_of(child)) == "FLOAT":
         return reading.write(AS_NUMERIC.format(_SIX_DIGITS), child)
     if type == "DOUBLE":
-        return reading.write(AS_NUMERIC.format("_0"), child)
+        is_cut = reading.is_table and kind_of(reading, child) == Kind.FLOAT
+        return reading.write(AS_NUMERIC.format(_FIFTEEN_DIGITS if is_cut else "_0"), child)
     if type.startswith("DECIMAL"):  # a bare name could be taken for an alias
         return reading.write("+_0", child) if "column_names" in child else child
     if type in (*INTEGERS, "BOOLEAN"):

@@ -15,10 +15,19 @@ from foresum.sql.postgres.numbers import (
     is_bare,
     is_in_double,
     was_text,
+    written_long,
 )
 from foresum.sql.postgres.origins import Source, Stored, named
 from foresum.sql.postgres.patterns import PART, Pattern, agreeing
-from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
+from foresum.sql.postgres.reading import (
+    FLOATS,
+    Reading,
+    Rule,
+    form_of,
+    operands,
+    refusing,
+    with_operands,
+)
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, table_key, walk
 
@@ -232,6 +241,8 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
     if (type := reading.type_of(value)) == "LIST":
         hint = "Write array_to_string or to_json."
         raise unsupported("Over Postgres, turning an array into text", place(value), hint)
+    if long := written_long(reading, value):
+        return long
     if type == "BLOB":
         return reading.write(r"'\x' || lower(hex(_0))", value)
     if type == "INTERVAL":
@@ -263,7 +274,17 @@ def _spelled(reading: Reading, value: Node) -> Node | None:
             raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
         if re.fullmatch(r"DECIMAL\((\d+),\1\)|-?\.\d+", type or reading.text(value) or ""):
             return reading.write("replace(CAST(_0 AS VARCHAR), '.', '0.')", value)
-    return reading.write(_FLOAT_TEXT, value) if is_float else None
+    return reading.write(_float_text(type), value) if is_float else None
+
+
+def _float_text(type: str) -> str:
+    """Postgres turns to an exponent sooner than DuckDB does."""
+    text = "CAST(abs(_0) AS VARCHAR)"
+    power = f"strpos({text}, '.') - 2"
+    figures = rf"regexp_replace(replace({text}, '.', ''), '^(\d)(\d*?)0*$', '\1.\2')"
+    return f"""CASE WHEN {power} >= {15 if type == "DOUBLE" else 6}
+        THEN if(_0 < 0, '-', '') || rtrim({figures}, '.') || printf('e+%02d', {power})
+        ELSE {_FLOAT_TEXT} END"""
 
 
 def _varies_only_at_zero(reading: Reading, value: Node) -> bool:
@@ -287,7 +308,7 @@ def spelled_items(reading: Reading, items: Node) -> Node | None:
     ):
         hint = "State their places, as in x::numeric(12, 2)[]."
         raise unsupported("Over Postgres, turning these numerics into text", place(items), hint)
-    text = {"FLOAT[]": _FLOAT_TEXT, "DOUBLE[]": _FLOAT_TEXT, "INTERVAL[]": _INTERVAL_TEXT}
+    text = {f"{each}[]": _float_text(each) for each in FLOATS} | {"INTERVAL[]": _INTERVAL_TEXT}
     text["BOOLEAN[]"] = "left(CAST(_0 AS VARCHAR), 1)"
     if type not in text:
         return None

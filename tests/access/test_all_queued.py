@@ -8,9 +8,10 @@ import pytest
 from foresum.coordinator.jobs.turns import QUEUES_ALL
 from tests.access import test_guards, test_identity, test_made_tables, test_what_a_job_names
 from tests.access.test_guards import users
+from tests.access.test_identity import ledger_store
 from tests.access.test_made_tables import ann, cluster, source
 
-__all__ = ["ann", "cluster", "source", "users"]
+__all__ = ["ann", "cluster", "ledger_store", "source", "users"]
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -1,21 +1,36 @@
 """Grants, closed jobs and purges follow a table, and not its name."""
 
+import asyncio
+from unittest.mock import AsyncMock
+
 import psycopg
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.access.identity import Identity, new_id
+from foresum.coordinator.access.forgetting import Forgetting
+from foresum.coordinator.access.identity import Identity, id_key, new_id
 from foresum.coordinator.access.rules import Access
+from foresum.coordinator.audit.archive import Copied
+from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.writes import sources
 from foresum.coordinator.writes.draft import Draft
-from foresum.ledger import Record
+from foresum.ledger import Change, MemoryLedger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants, Guard, Source
-from foresum.model.catalog.entry import Entry, closed_key_by_name, former_key, grants_key, key_of
+from foresum.model.catalog.entry import (
+    RENAMED,
+    Entry,
+    closed_key_by_name,
+    former_key,
+    grants_key,
+    key_of,
+)
 from foresum.model.codec import encode
 from foresum.model.config import Limits
 from foresum.model.errors import JobStopped, NotFound
 from foresum.model.job import Job, Request
+from foresum.model.table_files import FOLDERS
 from tests.access.test_guards import can, rows, run, users
 
 __all__ = ["users"]
@@ -220,3 +235,51 @@ def test_origins_keep_only_the_ids_that_say_more_than_names():
     view = view_of({key_of("t"): Entry(name="t", guard=Guard("1")), "catalog/renamed/2": ["a"]})
     kept = sources.origins(view, ids | {"name": 0.0}, [Entry(name="new", guard=Guard("3"))])
     assert set(kept) == {"id:1", "id:2", "id:3", "name"}
+
+
+def test_an_upload_lends_no_guard_to_the_system_table_of_its_name():
+    view = view_of({key_of("system.audit"): Entry(name="system.audit", guard=Guard("id", "bob"))})
+    operator = Caller("root", True, True)
+    assert Access(view).guards_of(operator, ["system.audit"])["system.audit"].private
+
+
+def test_a_dropped_schemas_tables_are_in_the_audit_log(users, name):
+    root, ann, _ = users
+    for sql in (
+        f"CREATE SCHEMA {name}",
+        f"CREATE VIEW {name}.v AS SELECT 1",
+        f"DROP SCHEMA {name} CASCADE",
+    ):
+        run(ann, sql)
+    assert root.audit(table=f"{name}.v", action="drop_schema").num_rows == 1
+
+
+async def test_the_tables_that_were_renamed_before_an_upgrade_are_found_by_id(ledger_store):
+    shared = Guard("0123456789abcdef", "ann", is_traced=True)
+    records = {key_of("u"): Entry(name="u", guard=replace(shared, private=True))}
+    records |= {former_key("u"): ["t"], former_key("dropped"): ["t"]}
+    await ledger_store.mirror.commit(Change({}, {k: encode(v) for k, v in records.items()}))
+    await upgrade_records(ledger_store)
+    assert not Access(ledger_store.mirror.records).may_read_job(BOB, job_on("t", shared))
+
+
+async def test_an_ended_table_is_forgotten_once_nothing_mentions_it(ledger_store):
+    live, made_from, copied, written, unmentioned = ids = [new_id() for _ in range(5)]
+    records = {RENAMED + id: ["old", "t"] for id in ids}
+    records[key_of("t")] = Entry(name="t", guard=Guard(live), origins={id_key(made_from): 0.0})
+    records[FOLDERS + "any"] = {"ids": [written]}
+    await ledger_store.mirror.commit(Change({}, {k: encode(v) for k, v in records.items()}))
+    archive = AsyncMock(**{"copies.return_value": [Copied(id_key(copied), "path", "id")]})
+    forgetting = Forgetting(ledger_store, archive)
+    for gone in set(), {unmentioned}:
+        await forgetting.look()
+        assert {id for id in ids if RENAMED + id not in ledger_store.mirror.records} == gone
+
+
+@pytest.fixture
+async def ledger_store():
+    store = JobStore(mirror := Mirror(MemoryLedger()))
+    following = asyncio.create_task(mirror.run())
+    await mirror.sync()
+    yield store
+    following.cancel()

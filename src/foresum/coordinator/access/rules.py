@@ -97,10 +97,10 @@ class Access:
         return True
 
     def beneath(self, names: Iterable[str]) -> list[Entry]:
-        """Those that are stored, and what their views read."""
+        """Those that are stored, and what their views read. An upload hides no system table."""
         entries, due = list[Entry](), list(names)
         for name in due:
-            if entry := self.entry(name):
+            if not is_given(name) and (entry := self.entry(name)):
                 entries.append(entry)
                 due += set(entry.view.reads if entry.view else ()).difference(due)
         return entries
@@ -116,7 +116,7 @@ class Access:
         guards = {
             name: given_guard(name, caller, ()) if is_given(name) else _untraced(caller.user)
             for name in names
-            if self.entry(name) is None
+            if is_given(name) or self.entry(name) is None
         }
         return guards | {entry.name: entry.guard for entry in stored}
 

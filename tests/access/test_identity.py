@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.access.forgetting import Forgetting
+from foresum.coordinator.access.ended import EndedTables
 from foresum.coordinator.access.identity import Identity, id_key, new_id
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Copied
@@ -270,9 +270,9 @@ async def test_an_ended_table_is_forgotten_once_nothing_mentions_it(ledger_store
     records[FOLDERS + "any"] = {"ids": [written]}
     await ledger_store.mirror.commit(Change({}, {k: encode(v) for k, v in records.items()}))
     archive = AsyncMock(**{"copies.return_value": [Copied(id_key(copied), "path", "id")]})
-    forgetting = Forgetting(ledger_store, archive)
+    ended = EndedTables(ledger_store, archive)
     for gone in set(), {unmentioned}:
-        await forgetting.look()
+        await ended.look()
         assert {id for id in ids if RENAMED + id not in ledger_store.mirror.records} == gone
 
 
@@ -283,3 +283,14 @@ async def ledger_store():
     await mirror.sync()
     yield store
     following.cancel()
+
+
+def test_a_revoked_temporary_table_hides_only_itself_from_the_catalog(secured, users, name):
+    _, ann, _ = users
+    ann.upload(name, rows(1))
+    ann.grant(name, "bob")
+    with secured.pg(secured.token("bob")) as pg:
+        pg.execute(f"CREATE TEMP TABLE own AS FROM {name}")
+        ann.revoke(name, "bob")
+        listed = pg.execute("SELECT table_name FROM information_schema.tables").fetchall()
+    assert ("events",) in listed and ("own",) not in listed

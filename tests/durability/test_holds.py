@@ -2,17 +2,20 @@
 
 import asyncio
 
+import pyarrow as pa
 import pytest
 
 from foresum.coordinator.jobs import holds, premises
-from foresum.model.catalog.entry import FENCE
+from foresum.model.catalog.entry import FENCE, Entry
 from foresum.model.catalog.purge import PURGE_BEGUN
+from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Fenced, Refused, Unwanted
 from foresum.model.job import Request
 from foresum.model.messages.control import Conclude
 from tests.durability.rig import ANN, BOB, COUNT, until, value_of
 
 READ = {"audit/open/read": b""}
+ROWS = table_to_bytes(pa.table({"x": [1]}))
 
 
 @pytest.fixture
@@ -183,3 +186,12 @@ async def test_a_job_that_does_not_end_at_once_is_recorded_as_any_other(node, ne
 async def test_a_job_that_must_scan_is_not_held(node):
     status = await node.jobs.submit("a", ANN, COUNT, shown=lambda _: READ)
     assert status.progress.state == "running"
+
+
+async def test_a_job_on_more_tables_than_one_commit_can_expect_proves_them_by_catching_up(node):
+    for name in (names := [f"t{number}" for number in range(70)]):
+        await node.entries.write(Entry(name=name, lookup=await node.blobs.put(ROWS, "catalog")), 0)
+    await node.store.mirror.sync()
+    submit = await held(node, request=Request(f"SELECT count(*) FROM {', '.join(names)}"))
+    await node.publish("a", 1, exact=True)
+    assert (await submit).progress.state == "exact" and len(node.planner.starts) == 1

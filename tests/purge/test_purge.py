@@ -242,6 +242,31 @@ def test_a_job_that_waits_for_a_worker_holds_up_no_purge_of_another_table(lone, 
     assert not job.verify()
 
 
+def test_a_job_that_waits_for_its_turn_holds_up_no_purge_of_another_table(lone, db, tmp_path):
+    for number in range(4):
+        write(tmp_path, number)
+    table = db.add_table("events", tmp_path).wait()
+    db.upload("teams", pa.table({"team": [f"team{n}" for n in range(12)]}))
+    doomed = f"SELECT team, sum(spend) FILTER (email <> '{PLANTED}') FROM events"
+    for _ in range(4):
+        db.submit(f"{doomed} JOIN teams USING (team) GROUP BY 1", reuse=False).result()
+    table.wait()
+    db.submit("CREATE TABLE busy AS FROM range(100000)").result()
+    db.set_group("everyone", running_jobs=1)
+    endless = db.submit("SELECT max(hash(a.range, b.range, c.range)) FROM busy a, busy b, busy c")
+    try:
+        job = db.submit(sql := "SELECT team, sum(spend) AS spend FROM events GROUP BY 1")
+        assert files_with(PLANTED, lone.nodes[0].folder)
+        db._transport.write("POST", "/v1/tables/teams/purge")
+        eventually(lambda: not db.last_purge("teams").working)
+        assert job.refresh().awaits == "turn" and files_with(PLANTED, lone.nodes[0].folder) == []
+    finally:
+        endless.cancel()
+        db.set_group("everyone", running_jobs=None)
+    truth = duckdb.sql(sql.replace("events", f"'{tmp_path}/*.parquet'")).to_arrow_table()
+    assert is_same(sql, job.result(120), truth)
+
+
 def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_path):
     up, down = (node.folder / "chunks/people" for node in lone.nodes[1:])
     for number in range(4):

@@ -18,6 +18,7 @@ from pathlib import Path
 import uvloop
 
 from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.access.ended import EndedTables
 from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.audit.forgetting import Forgetting
@@ -270,6 +271,7 @@ class Coordinator:
                 parts.create_task(self._store_repair.run())
                 parts.create_task(self._store_repair.sweep())
                 parts.create_task(self._archive.run(self._is_first_fit))
+                parts.create_task(EndedTables(self.store, self._archive).run(self._is_first_fit))
                 names = [member.name for member in self.config.coordinators]
                 parts.create_task(keep_expiring(self.mirror, self._dates, self.member.name, names))
                 parts.create_task(self.ownership.run())

@@ -39,7 +39,7 @@ from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.catalog.schemas import Schema, key_above
 from foresum.model.codec import decode, encode
 from foresum.model.config import Limits
-from foresum.model.errors import Error, Fenced, NotFound, Refused, Unavailable
+from foresum.model.errors import Denied, Error, Fenced, NotFound, Refused, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.service import TableColumns
 from foresum.model.snapshot import Manifest
@@ -128,10 +128,10 @@ class Drafting:
                 tables[at] = replace(table, name=table.name.partition(".")[2], schema=schema.name)
         for name, steps in _held(caller).temporary.items():
             if steps[0].view or steps[0].job in self._store.jobs:
-                own = await self._played(caller, steps[:1], hidden=name)
-                tables.append(
-                    replace(await listed(own.access.table(caller, name)), schema=TEMPORARY)
-                )
+                with suppress(Denied):  # it was made from a table that has since been revoked
+                    own = await self._played(caller, steps[:1], hidden=name)
+                    table = await listed(own.access.table(caller, name))
+                    tables.append(replace(table, schema=TEMPORARY))
         return tables
 
     async def commit(self, writes: Writes) -> None:
@@ -222,7 +222,7 @@ class Drafting:
 
     def _commit_of(self, draft: Draft, batch: Sequence[Writes]) -> Commit | None:
         """All of it is made from one view. It leaves room for the fence, and for a claim."""
-        view, caller = self._records, draft.caller
+        view = self._records
         parts = [own for writes in batch if (own := writes.rule(view))]
         if len(parts) < len(batch):
             return None
@@ -232,7 +232,7 @@ class Drafting:
                 raise Overtaken.of(change.name)
         for writes in batch:
             done = {(s.change.tag, s.change.name): s for s in writes.steps if _is_done(draft, s)}
-            parts += (Commit({}, dict(self._record_of(caller, step))) for step in done.values())
+            parts += (Commit({}, dict(self._record_of(draft, step))) for step in done.values())
             calls = map(writes.calls, draft.reach)
             parts += (draft.turn(c if len(batch) == 1 else c._replace(series="")) for c in calls)
             parts += (receipts.take_turn(view, writes.calls(name)) for name in draft.schema_names)
@@ -250,11 +250,13 @@ class Drafting:
         kept = sources.keys() - more[MOST_KEYS + 1 - len(whole.expect) :]
         return commit._replace(expect=commit.expect | {key: sources[key] for key in kept})
 
-    def _record_of(self, caller: Caller, step: Step) -> tuple[tuple[str, bytes], ...]:
+    def _record_of(self, draft: Draft, step: Step) -> tuple[tuple[str, bytes], ...]:
         if step.job:
             return records.of_made_table(self._job(step), step.change)
         sql = step.view.sql if step.view else ""
-        return records.of_statement(caller, step.change, sql)
+        return records.of_statement(
+            draft.caller, step.change, sql, filter(draft.has_changed, draft.reach)
+        )
 
     async def _play_all(self, draft: Draft, batch: Sequence[Writes], keep: Keep) -> None:
         """A batch's rows are added at once."""

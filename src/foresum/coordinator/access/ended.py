@@ -27,7 +27,7 @@ LOOK_SECONDS = 3600.0
 HEX = re.compile(rb"[0-9a-f]{16,}")
 
 
-class Forgetting:
+class EndedTables:
     def __init__(self, store: JobStore, archive: Archive) -> None:
         self._store, self._archive, self._needless = store, archive, set[str]()
 

@@ -8,11 +8,11 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.access.ended import EndedTables
 from foresum.coordinator.access.identity import Identity, id_key, new_id
 from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Copied
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.purging.ended_tables import EndedTables
 from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.writes import sources
 from foresum.coordinator.writes.draft import Draft

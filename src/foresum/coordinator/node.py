@@ -18,7 +18,6 @@ from pathlib import Path
 import uvloop
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.access.ended import EndedTables
 from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.audit.forgetting import Forgetting
@@ -47,6 +46,7 @@ from foresum.coordinator.pool.cells import CellMap
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
+from foresum.coordinator.purging.ended_tables import EndedTables
 from foresum.coordinator.purging.inspecting import Inspector
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.replicas.repair import FileRepair

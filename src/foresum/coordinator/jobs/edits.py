@@ -7,6 +7,8 @@ one that is to go. So either costs what it changes, unless the table is a lookup
 import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import cache
+from threading import Lock
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.writes.draft import detached
+from foresum.engine import Engine, literal
 from foresum.executors.errands import errand
 from foresum.model.catalog.entry import Entry
 from foresum.model.causes import TOO_LONG
@@ -26,9 +29,14 @@ from foresum.model.messages.api import Outline
 from foresum.model.sql import writing
 from foresum.model.sql.change import Change, quoted
 from foresum.model.sql.nesting import types_in
+from foresum.model.sql.types import decimal_scale
+from foresum.sql.postgres.numbers import figures_of
+from foresum.sql.syntax.keeping import kept_rows
 from foresum.sql.syntax.parse import table_key
 from foresum.tables import summaries
 from foresum.wire import WHILE_ALIVE
+
+_engine, _engine_lock = cache(Engine), Lock()
 
 
 def require_editable(entry: Entry, types: Mapping[str, str]) -> None:
@@ -44,7 +52,9 @@ def require_editable(entry: Entry, types: Mapping[str, str]) -> None:
 
 
 @errand
-def cast_values(query: str, types: list[str]) -> str:
+def cast_values(query: str, listed: dict[str, str], kinds: dict[str, str]) -> str:
+    """Those of an open column stay as they are written, for `inserted` to check."""
+    types = ["VARCHAR" if writing.is_open(*each, kinds) else each[1] for each in listed.items()]
     return writing.with_cast_values(query, types) or query
 
 
@@ -57,13 +67,35 @@ def require_fit(given: Outline, listed: Mapping[str, str]) -> None:
             raise QueryError(f"Text for the bytes in {name} is not supported. Cast it to bytea.")
 
 
-def inserted(query: str, listed: Mapping[str, str], types: Mapping[str, str], table: Entry) -> str:
+def inserted(
+    query: str, given: Outline, listed: Mapping[str, str], types: Mapping[str, str], table: Entry
+) -> str:
     """With the table's columns, of which the query gives those that are `listed`."""
     places = {name: f"c{number}" for number, name in enumerate(listed)}
-    lengths = {name: writing.length_in(kind) for name, kind in table.kinds or ()}
+    kinds = dict(table.kinds or ())
+    lengths = {name: writing.length_in(kind) for name, kind in kinds.items()}
     casts = {name: f"CAST({places.get(name, 'NULL')} AS {kind})" for name, kind in types.items()}
+    for (name, kind), own in zip(listed.items(), given.types, strict=True):
+        if writing.is_open(name, kind, kinds):
+            casts[name] = _unrounded(places[name], own, name, kind)
     items = (f"{_within(x, lengths.get(table_key(n)))} AS {quoted(n)}" for n, x in casts.items())
     return f"SELECT {', '.join(items)} FROM (\n{query}\n) AS inserted({', '.join(places.values())})"
+
+
+def _unrounded(value: str, own: pa.DataType, column: str, type: str) -> str:
+    """Its cast, which fails if that changes its figures. Postgres takes 15 of a float's."""
+    is_float, is_exact = pa.types.is_floating(own), pa.types.is_integer(own)
+    is_exact |= pa.types.is_decimal(own) and own.scale <= decimal_scale(type)
+    if is_float if type == "DOUBLE" else is_exact:
+        return f"CAST({value} AS {type})"
+    figures = 6 if own == pa.float32() else 15
+    text = f"printf('%.{figures - 1}e', {value})" if is_float else f"CAST({value} AS VARCHAR)"
+    why = literal(
+        f"Rounding a value for {column}, a {type} that CREATE TABLE AS made, is not supported over "
+        "Postgres. Round it, or make the table with a type such as numeric(38, 9). It is "
+    )
+    differs = f"{figures_of(text)} <> {figures_of(f'CAST({text} AS {type})')}"
+    return f"CAST(CASE WHEN {differs} THEN {why} || {text} ELSE {text} END AS {type})"
 
 
 def _within(text: str, length: int | None) -> str:
@@ -78,6 +110,12 @@ def _within(text: str, length: int | None) -> str:
 @errand
 def deletion_of(matching: str) -> tuple[str, str]:
     return writing.deletion_of(matching)
+
+
+@errand
+def remainder(selecting: str, types: dict[str, str]) -> str:
+    with _engine_lock:
+        return kept_rows(_engine(), selecting, types)
 
 
 def edit_of(change: Change, entry: Entry) -> Edit:

@@ -45,6 +45,7 @@ from foresum.coordinator.jobs.reading import statement_of
 from foresum.coordinator.jobs.resolving import Resolved, Resolver, require_lasting
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.jobs.versions import versions_pinned
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.tables.service import Catalog
 from foresum.ledger import revision_of
@@ -73,6 +74,7 @@ from foresum.model.messages.transactions import TryStep
 from foresum.model.sql import writing
 from foresum.model.sql.statements import Change
 from foresum.model.unload import Destination
+from foresum.sql import may_read_clock
 from foresum.sql.syntax.parse import table_key
 from foresum.wire import WHILE_ALIVE
 
@@ -113,6 +115,7 @@ class Submission(NamedTuple):
     """If its caller waits for the answer, so that its record may too."""
     deleted: tuple[str, str] | None = None
     """Of a DELETE: its table with any alias, and its condition."""
+    sent: Sent = Sent()
     found: Entry | None = None
     """The table that has the name which a statement is about."""
 
@@ -164,7 +167,9 @@ class Submits:
         admit = cache(partial(self._admission.admit, id, caller.user))  # once for all its tries
         query, change, destination, is_explained, _ = await self._read(caller.user, request.sql)
         written, request = request, replace(request, sql=query)
-        submission = Submission(id, caller, request, require_caller, admit, written, change)
+        submission = Submission(
+            id, caller, request, require_caller, admit, written, change, sent=sent
+        )
         self._recent_users[caller.user] = None
         with self._in_line():
             if change:
@@ -291,7 +296,7 @@ class Submits:
 
     async def translate(self, ask: Translate) -> Translation:
         """A table that the caller cannot read is left out, for the query's own submit to refuse."""
-        self._require_short(ask.sql)
+        self._require_short(ask.sql, REWRITTEN)
         planners, columns, views, made, earlier = self._ownership.planners, {}, {}, {}, []
         names = await planners.tables_mentioned(ask.caller.user, ask.sql)
         if not (ask.may_lag or (ask.after and rules.snapshot_key(*ask.after) in self._view)):
@@ -419,7 +424,7 @@ class Submits:
             request = await self._inserting(caller, request, change, types, table)
         elif change.verb == "delete":
             deleted = await self._errands.run(caller.user, edits.deletion_of, request.sql)
-            request = replace(request, sql="SELECT * FROM {} WHERE {} IS NOT TRUE".format(*deleted))
+            request = await self._remainder(caller, request, deleted, types)
         unloads = None
         if change.is_iceberg or (table and table.folders):
             own = table if change.is_edit else None
@@ -436,11 +441,19 @@ class Submits:
         self, caller: Caller, request: Request, change: Change, types: dict[str, str], table: Entry
     ) -> Request:
         listed = writing.listed_types(change, types)
-        sql = await self._errands.run(
-            caller.user, edits.cast_values, request.sql, [*listed.values()]
-        )
-        edits.require_fit(await self._outline(caller, replace(request, sql=sql)), listed)
-        return replace(request, sql=edits.inserted(sql, listed, types, table))
+        kinds = dict(table.kinds or ())
+        sql = await self._errands.run(caller.user, edits.cast_values, request.sql, listed, kinds)
+        edits.require_fit(given := await self._outline(caller, replace(request, sql=sql)), listed)
+        return replace(request, sql=edits.inserted(sql, given, listed, types, table))
+
+    async def _remainder(
+        self, caller: Caller, request: Request, deleted: tuple[str, str], types: dict[str, str]
+    ) -> Request:
+        """The condition is bound as a WHERE first, so its mistakes are those of its SELECT."""
+        counting = "SELECT count(*) FROM {} WHERE {}".format(*deleted)
+        await self._outline(caller, replace(request, sql=counting))
+        sql = await self._errands.run(caller.user, edits.remainder, counting, types)
+        return replace(request, sql=sql)
 
     async def _deleting(self, submission: Submission, job: Job, entries: dict[str, Entry]) -> Job:
         """A condition that reads the table must see all of it."""
@@ -622,12 +635,17 @@ class Submits:
     ) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
         id, caller, request, _, _, written, change, makes, _, unread, unloads, *_ = submission
+        stored, sent = self._catalog.access.entry, submission.sent
+        versions = versions_pinned(caller, entries, stored) if sent.is_isolated else {}
         if submission.deleted and change:
             own = {n: e for n, e in entries.items() if key_of(n) == key_of(change.name)}
             entries = entries | {name: edits.by_the_file(entry) for name, entry in own.items()}
         elif makes and makes.edit and makes.edit.lookup and makes.edit.lookup not in self._named:
             await self._catalog.entries.write_out(makes.edit.lookup)
         job = await self._pinned(id, caller, request, entries, bool(makes))
+        if sent.began and may_read_clock(request.sql):  # any other must stay like its repeats
+            job = replace(job, began=sent.began)
+        job = replace(job, versions=versions) if versions else job
         if with_rows and job.whole is None:
             job = replace(job, whole="")
         if change and not makes:

@@ -7,7 +7,6 @@ DuckDB's own views.
 """
 
 import tempfile
-import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -76,7 +75,7 @@ def evaluate(
         raise QueryError(meant.refusal)
     engine.use_time_zone(zone)
     pieces, size = [], 0
-    with stopped_clock(engine, meant.sql, now or time.time(), "memory"):
+    with stopped_clock(engine, meant.sql, now, "memory"):
         for piece in engine.stream(meant.sql, PIECE_ROWS, **tables):
             require_digits(piece, piece.column_names, meant.limits)
             pieces.append(piece)

@@ -413,7 +413,7 @@ class PlannerProcess:
         return await self.compile("", order.user, tables_mentioned, (order.sql,))
 
     async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
-        args = ask.sql, ask.time_zone, ask.setup, ask.tables, ask.open_params
+        args = ask.sql, ask.time_zone, ask.setup, ask.tables, ask.open_params, ask.now
         return await self.compile("", ask.caller.user, evaluate, args)
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:

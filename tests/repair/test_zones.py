@@ -44,13 +44,24 @@ def test_three_copies_of_shards_begin_in_groups_and_stay_in_their_own_zones(zone
     held = place_shards(4096, pool, 1, copies=3)
     assert held == place_shards(4096, pool, 1, held, copies=3)
     assert zones < 3 or len(set(map(frozenset, held))) <= RINGS * len(pool)
-    each = 4096 * min(zones, 3) / sum(site.weight for site in pool.values())
+    each = 4096 * 3 / sum(site.weight for site in pool.values())
     load = Counter(name for names in held for name in names)
     assert all(0.8 < load[name] / (each * site.weight) < 1.2 for name, site in pool.items())
     sites, pool = pool, dict(dice.sample(sorted(pool.items()), 190))
     for names in *held, *(after := place_shards(4096, pool, 1, held, copies=3)):
-        assert len({sites[name].zone for name in names}) == len(names) == min(zones, 3)
+        assert len({sites[name].zone for name in names}) == min(zones, 3)
+        assert len({sites[name].host for name in names}) == len(names) == 3
     assert all(name in pool for names in after for name in names)
+
+
+@pytest.mark.parametrize("small", [1, 2, 5])
+def test_three_copies_of_shards_reach_a_small_zone_or_host_and_then_stay(small):
+    for site in lambda far: Site("h", zone="ab"[far]), lambda far: Site("ab"[far]):
+        pool = {f"w{n}": site(n < small) for n in range(10)}
+        held = place_shards(64, pool, 1, [("w7", "w8", "w9")] * 64, copies=3)
+        assert all(len(set(names)) == 3 for names in held)
+        assert all(len({pool[name] for name in names}) == 2 for names in held)
+        assert held == place_shards(64, pool, 1, held, copies=3)
 
 
 def test_with_fewer_zones_than_copies_the_rest_go_to_other_hosts():

@@ -237,6 +237,19 @@ async def test_full_disks_cost_only_shards(pool, monkeypatch, full):
     assert pool.lab.synopsis.recipe
 
 
+async def test_a_later_span_goes_round_holders_that_have_filled(pool, monkeypatch):
+    def require_spare(folder, size):
+        if folder.name in full:
+            raise DiskFull("no room")
+
+    full = (await pool.update()).holders[0]
+    monkeypatch.setattr(writer, "require_spare", require_spare)
+    pool.lab.write(1000, VISITS, 20_000)
+    after = await pool.update()
+    assert after.chunks == pool.lab.table.everything
+    assert len(set(after.holders[0]) - set(full)) == 1 == len(set(after.holders[0]) & set(full))
+
+
 async def test_many_small_files_are_dealt_in_bundles(pool):
     for number in range(70):
         pool.lab.write(1000 + number, VISITS, 20)

@@ -135,7 +135,9 @@ class PoolShards:
                 raise Incomplete
 
         crew, lacking = self._crew, set[int]()
-        batches = await (making := self._making(shards, span)).plan(None, MERGER_COST)
+        batches = await (making := self._making(shards, span)).plan(
+            None, MERGER_COST, is_merge=True
+        )
         try:
             with phase(crew, span, "merged and copied"):
                 return await making.run(write, go_on)
@@ -179,15 +181,18 @@ class _Making:
         self._rows = span.rows / len(self._all) + 1
         self._homes, self.holders, self._lane = homes, homes.holders, lane_for(crew, span)
         self._batches: list[_Batch] = []
+        self._is_merge = False
         self._copies = defaultdict[int, list[Worker]](list)
         self._facts: dict[int, Facts] = {}
 
-    async def plan(self, only: list[int] | None, cost: float) -> list[_Batch]:
+    async def plan(
+        self, only: list[int] | None, cost: float, is_merge: bool = False
+    ) -> list[_Batch]:
         """Shares out the writing of these shards, or of all, so that holders end together.
 
         Spans of totals are written one after another, so each goes to its own fastest holders.
         """
-        wanted, live = only or self._all, self._live
+        wanted, live, self._is_merge = only or self._all, self._live, is_merge
         await self._place(wanted)
         rows, writers, held = self._rows, dict[int, str](), self._homes.held
         given = defaultdict[str, float](float) if self._is_totals else self._homes.given
@@ -223,22 +228,26 @@ class _Making:
     async def _rehome(self, wanted: list[int]) -> None:
         """Gives new holders to those of the shards that have none left.
 
-        A holder with a full disk still counts if it has other spans of the shard.
+        If all a shard's holders are full, one stays for its other spans, until the repair has
+        copied those to the new ones. A merge moves no such shard, as it commits no holders.
         """
-        live = self._live.keys()
-        usable = live if self._homes.has_spans else live - self._full
+        live, has_spans = self._live.keys(), self._homes.has_spans
+        usable = live if has_spans and self._is_merge else live - self._full
         if homeless := {shard for shard in wanted if usable.isdisjoint(self.holders[shard])}:
             pool = {
                 name: site_of(each.hello, False, speed(each) * is_able)
                 for name, each in self._live.items()
                 for is_able in [each.is_answering and name not in self._full]
             }
-            before = [() if n in homeless else names for n, names in enumerate(self.holders)]
+            before = list(self.holders)
+            for shard in homeless:
+                before[shard] = tuple(filter(live.__contains__, before[shard]))[: int(has_spans)]
             seed, files = int(self._shards.sharding.name, 36), self._homes.files
             facts = len(before), pool, seed, before, files, self._homes.copies
             placed = await asyncio.to_thread(place_shards, *facts)
             for shard in homeless:
-                self.holders[shard] = placed[shard]
+                if not (before[shard] and self._full.issuperset(placed[shard])):
+                    self.holders[shard] = placed[shard]
         if self._full and any(self._full >= live & set(self.holders[shard]) for shard in wanted):
             raise DiskFull(f"there is no room for shards on {', '.join(sorted(self._full)[:3])}")
 

@@ -84,8 +84,8 @@ def place_shards(
 ) -> list[tuple[str, ...]]:
     """The holders of each of `count` shards, the faster first.
 
-    A shard has so many holders, each in its own zone, or else on its own host. It has fewer only if
-    there are too few of those. A fast holder is paired with a slow one where there is a choice.
+    A shard has so many holders, each in its own zone, or else on its own host. If there are only two
+    of those, its three are in both. A fast holder is paired with a slow one if there is a choice.
     `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
     result that is passed back with the same pool does not change. `files` gives the holders of each
     of the table's files.
@@ -93,21 +93,35 @@ def place_shards(
     draw = random.Random(seed)
     takers = sorted(name for name, site in pool.items() if site.weight and not site.is_leaving)
     draw.shuffle(takers)
-    domains = domains_of(pool)
+    wide = domains_of(pool)
+    domains = _narrowed(wide, takers, pool, copies)
     quotas, partners = _quotas(count, takers, pool, domains, copies), _partners(files, domains)
-    zones = {domains[name] for name in takers if pool[name].zone}
+    zones = {wide[name] for name in takers if pool[name].zone}
     if not any(before) and len(zones) >= copies >= GROUPED_COPIES:
         before = draw.sample(_groups(count, pool, quotas, copies), count)
     shards = [
         list({domains[name]: name for name in held if name in domains}.values())[:copies]
         for held in before or [()] * count
     ]
+    for held in shards if domains is not wide else ():
+        if len({wide[name] for name in held}) == 1:
+            del held[COPIES:]
     partners = partners if copies == COPIES else {}
-    deal = _Deal(draw.sample(shards, count), pool, domains, quotas, partners)
+    deal = _Deal(draw.sample(shards, count), pool, domains, wide, quotas, partners)
     deal.fill(draw, copies)
     while (partners and deal.level(to_partners=True)) or deal.level(False) or deal.unblock():
         pass
     return [tuple(sorted(held, key=lambda name: -pool[name].weight)) for held in shards]
+
+
+def _narrowed(
+    wide: dict[str, str], takers: list[str], pool: Mapping[str, Site], copies: int
+) -> dict[str, str]:
+    """The widest domains of which there are as many as copies: these, or else hosts or workers."""
+    if not len({wide[name] for name in takers}) < copies <= len(takers):
+        return wide
+    hosts = {name: f"{domain} {pool[name].host}" for name, domain in wide.items()}
+    return hosts if len({hosts[name] for name in takers}) >= copies else {n: n for n in wide}
 
 
 def _groups(
@@ -147,17 +161,19 @@ def _quotas(
 
 
 class _Deal:
-    """Changes the lists of holders in place. No two holders of a shard share a failure domain."""
+    """Changes the lists of holders in place. No two holders of a shard share a failure domain, and
+    no three share a `wide` one."""
 
     def __init__(
         self,
         shards: list[list[str]],
         pool: Mapping[str, Site],
         domains: Mapping[str, str],
+        wide: Mapping[str, str],
         quotas: dict[str, float],
         partners: Mapping[str, Set[str]],
     ) -> None:
-        self._partners = partners
+        self._partners, self._wide = partners, wide
         self._shards, self._pool, self._domains, self._quotas = shards, pool, domains, quotas
         self._load = Counter(name for held in shards for name in held)
 
@@ -250,4 +266,6 @@ class _Deal:
         return self._load[name] - self._quotas[name]
 
     def _is_apart(self, name: str, held: list[str]) -> bool:
+        if len(held) > 1 and all(self._wide[name] == self._wide[other] for other in held):
+            return False
         return all(self._domains[name] != self._domains[other] for other in held)

@@ -8,6 +8,8 @@ the cluster's own count is not believed.
 
 With `--release PYTHON`, an earlier release makes the table and its first replicas.
 With `--unwatched`, files also go and return behind the pool's back. Each seed then has other steps.
+With `--calls`, they are announced, removed, set aside and damaged instead. With `--coordinators 3`,
+one of those is cut from a worker too.
 """
 
 import argparse
@@ -19,6 +21,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import foresum
+from faults.replicas.calls import CallsModel
 from faults.replicas.model import Beginning, Broken, Model
 from faults.replicas.unwatched import UnwatchedModel
 
@@ -28,6 +31,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=60)
     parser.add_argument("--unwatched", action="store_true", help="Files also change unwatched.")
+    parser.add_argument("--calls", action="store_true", help="Calls change the files.")
+    parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--only", nargs="+", default=(), metavar="STEP", help="No other kinds.")
     parser.add_argument("--folder", type=Path, help="The nodes' disks and logs are left there.")
     parser.add_argument("--release", metavar="PYTHON", help="It has an earlier Foresum.")
@@ -49,8 +54,9 @@ def main() -> None:
         )
         files = json.loads(subprocess.check_output(begin)) if options.release else None
         stored = set(Path(folder).glob("*/file-copies/all/[!.]*"))
-        with foresum.LocalCluster(folder, workers=4, planners=1) as local:
-            model = (UnwatchedModel if options.unwatched else Model)(local, options.seed, files)
+        with foresum.LocalCluster(folder, options.coordinators, 4, planners=1) as local:
+            kind = CallsModel if options.calls else UnwatchedModel if options.unwatched else Model
+            model = kind(local, options.seed, files)
             if gone := [replica for replica in stored if not replica.exists()]:
                 raise Broken(f"the upgrade has removed {gone}")
             return model.run(options.steps, options.only)

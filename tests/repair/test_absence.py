@@ -17,13 +17,15 @@ from tests.waiting import eventually
 cluster, pool = rig.cluster, rig.pool
 
 
-def test_it_is_stale_unless_all_that_workers_files_also_came_to_a_live_one(pool):
+def test_it_is_stale_unless_that_worker_lacks_the_folder(pool):
     paired = rig.Pool(pool.cluster, pool.db)
     pool.put([0], x=[1])
     paired.put([0, 1], x=[1])
     (empty := rig.Pool(pool.cluster, pool.db)).put([1], x=[1])
     empty.path(0, "").mkdir()
     empty.add()
+    (apart := rig.Pool(pool.cluster, pool.db)).put([1], x=[1])
+    apart.add()
     patient, announced = rig.Pool(pool.cluster, pool.db), rig.Pool(pool.cluster, pool.db)
     for each, options in (patient, {"max_age": 600}), (announced, {"follow": "announced"}):
         each.put([0], x=[1])
@@ -38,12 +40,14 @@ def test_it_is_stale_unless_all_that_workers_files_also_came_to_a_live_one(pool)
     with pytest.raises(foresum.Stale, match="worker-0"), pytest.warns(match="worker-0"):
         pool.db.submit(f"SELECT sum(x) FROM {pool.name}").result(90)
     assert "new files may be on worker-0" in pool.db.table(empty.name).info.stale
+    why = pool.db.table(paired.name).info.stale
+    assert "new files may be on worker-0" in why and "max_age" in why and "announced" in why
     with pytest.warns(match="absent: worker-0"):
-        assert paired.total() == 1 and patient.stale_total() == (1, "")
+        assert apart.stale_total() == patient.stale_total() == (1, "")
     assert announced.stale_total() == (1, "")
     pool.start_all()
     assert pool.total() == 11
-    for each in paired, empty, patient, announced:
+    for each in paired, apart, empty, patient, announced:
         pool.db.table(each.name).drop()
 
 

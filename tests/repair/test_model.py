@@ -7,6 +7,7 @@ import pytest
 
 import faults
 import foresum
+from faults.replicas.calls import CallsModel
 from faults.replicas.model import Broken, Model
 from faults.replicas.unwatched import UnwatchedModel
 from tests.repair.rig import quick_cluster
@@ -34,6 +35,12 @@ def test_no_file_is_lost_and_no_fresh_answer_is_wrong(tmp_path):
 def test_an_operator_need_only_settle_what_nobody_watched(tmp_path, kinds):
     with quick_cluster(tmp_path) as cluster:
         UnwatchedModel(cluster, SEED).run(len(kinds), kinds)
+
+
+def test_no_call_loses_a_file_that_it_does_not_name(tmp_path):
+    kinds = "set_aside", "set_aside_twice", "compact", "convert", "restore_announced", "rot"
+    with quick_cluster(tmp_path) as cluster:
+        CallsModel(cluster, SEED).run(len(kinds), kinds)
 
 
 def test_a_planted_early_deletion_is_caught(monkeypatch):

@@ -364,15 +364,9 @@ def carried_over(before: Table, after: Table) -> Table:
     return with_chunks(after, changed)
 
 
-def unmatched(
-    table: Table, places: SourceState, absent: set[str], live: Collection[str]
-) -> set[str]:
-    """Those absent workers that may have gained a file which did not also arrive on a live one.
-
-    Each has had such a file before, or last listed the source's folder with no file to judge it by.
-    """
-    empty = (name for name in places.with_folder if places.digests.get(name) == 0)
-    return absent & {*places.loners, *last_homes(table, live), *empty}
+def written_to(table: Table, places: SourceState, workers: set[str]) -> set[str]:
+    """Those that may gain a file, as they have had an original or the source's folder."""
+    return workers & {*places.loners, *places.with_folder, *last_homes(table, ())}
 
 
 def last_homes(table: Table, live: Collection[str]) -> set[str]:

@@ -15,11 +15,11 @@ from msgspec import Struct
 from foresum.folders import Mark, refuse_foreign
 from foresum.model.errors import Error
 from foresum.model.machine import Tenancy
+from foresum.tables.sources.listing import WORKER_MARK as MARK
+from foresum.tables.sources.listing import WORKER_OWN as OWN
 
-MARK = "worker.json"
 FORMAT = 5
 """Earlier releases refuse it. They would delete the last copies of files that it may hold."""
-OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
 MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}
 """The names that a worker makes in the subfolders that may be absent while it runs, or that the
 first release made there."""

@@ -44,7 +44,7 @@ from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavai
 from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, SHARED, Listed
-from foresum.tables.replicas import last_homes, unmatched
+from foresum.tables.replicas import last_homes, written_to
 from foresum.tables.sources.mounts import lacks_disks
 from foresum.tables.sources.watching import Stirred
 from foresum.wire import Link
@@ -383,15 +383,15 @@ class Follower:
     async def _reckon(self, present: Collection[str], looks: Looks) -> None:
         """The table is as well checked as its least checked holder.
 
-        An absent one is left out only if all that arrives there also arrives on a live one. One
-        that has drained is not absent, but nobody knows if the last originals are still on it.
+        An absent one is left out only if it lacks the source's folder. One that has drained is not
+        absent, but nobody knows if the last originals are still on it.
         """
         places = await self._refresher.places(self.entry)
         unseen = (await self._holders()).difference(present)
         away = unseen.difference(places.drained)
         table, known = await self._refresher.table(self.entry), {*present, *away}
         is_open = away and not self.entry.pinned
-        missed = await asyncio.to_thread(unmatched, table, places, away, present) if is_open else ()
+        missed = await asyncio.to_thread(written_to, table, places, away) if is_open else ()
         if drained := unseen - away:
             unseen = away | drained & await asyncio.to_thread(last_homes, table, present)
         self._as_of = dict.fromkeys(unseen, self._added) | self._as_of
@@ -408,8 +408,8 @@ class Follower:
         elif missed and not looks.failed:
             self.unchecked = self._absence = (
                 f"new files may be on {in_brief(missed)} alone, which is not connected (if it is "
-                "gone for good, refresh with forget_absent. No absence makes a table stale that "
-                "has follow='announced')"
+                "gone for good, refresh with forget_absent. A longer max_age allows for longer "
+                "absences, and none makes a table stale that has follow='announced')"
             )
         elif self._unfinished and not (looks.failed or self.entry.refresh_problem):
             self.unchecked = f"{in_brief(self._unfinished)} is still being written"
@@ -424,7 +424,7 @@ class Follower:
         entry = replace(self.entry, table=version, places=state)
         table, places = await self._refresher.table(entry), await self._refresher.places(entry)
         away = expected(entry.source, table, places).difference(present, places.drained)
-        return await asyncio.to_thread(unmatched, table, places, away, present)
+        return await asyncio.to_thread(written_to, table, places, away)
 
     async def _holders(self) -> set[str]:
         if not self.entry.source.startswith(ON_WORKERS):

@@ -10,7 +10,6 @@ workers' own disks is about to be listed without some of them.
 """
 
 import asyncio
-import fnmatch
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
@@ -34,7 +33,7 @@ from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.renames import with_renames
 from foresum.coordinator.catalog.turns import Turns
 from foresum.coordinator.catalog.uploads.errands import StoredRows, uploaded
-from foresum.coordinator.files import inventory, reconcile, refresh_lock
+from foresum.coordinator.files import inventory, reconcile, refresh_lock, remedies, set_aside
 from foresum.coordinator.files.add_notices import noticing
 from foresum.coordinator.files.freshness import Following
 from foresum.coordinator.files.history import may_share_files
@@ -58,7 +57,7 @@ from foresum.model.catalog.purge import PURGES, Purge
 from foresum.model.catalog.schemas import key_above
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config
-from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
+from foresum.model.errors import Error, Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.messages.api import NewTable, TableOptions, Waiver
 from foresum.model.synopses.placement import site_of
@@ -67,6 +66,7 @@ from foresum.model.table import Table
 from foresum.system import vital, wait_for
 from foresum.tables import ON_WORKERS, replicas, settle
 from foresum.tables.safety import Safety
+from foresum.tables.sources.listing import matches
 
 ROSTER = "catalog/workers"
 TICK_SECONDS = 0.5
@@ -198,7 +198,7 @@ class Catalog:
             left = await histories.after_end(old, self._workers.live) if old else {}
             left |= await self.refresher.ends_before(old, entry)
             new = changed(entry, version=version, guard=guard)
-            new = await self._as_announced(new) if new.is_announced else new
+            new = await self._as_announced(new, is_added=True) if new.is_announced else new
             if before:
                 after = await self.refresher.table(entry)
                 new, grants = await with_renames(self._entries, new, before, after)
@@ -236,11 +236,11 @@ class Catalog:
             new = changed(new, refresh_every=new.refresh_every or None)
             new = changed(new, retention=new.retention or None)
             _require_own_disks(new)
-            if new.is_announced and not old.is_announced:
+            if new.follow != old.follow:
                 if not is_refreshed:
                     is_refreshed = True
                     return await self.refresher.refresh(name)
-                new = await self._as_announced(new)
+                new = await (self._as_announced if new.is_announced else self._as_watched)(new)
             if (new.pinned, new.follow) != (old.pinned, old.follow):  # which spoils any survey
                 new = changed(new, surveys=old.surveys + 1)
             if (new.samples, new.rollups) != (old.samples, old.rollups):
@@ -249,7 +249,11 @@ class Catalog:
                 new = changed(new, synopsis=synopsis, sampled=False, built=0, reviewed=None)
             return await attempt.commit(new, revision, beside=claims)
 
-        return await attempt.run(step)
+        entry = await attempt.run(step)
+        if is_refreshed and asked.follow == "watched":
+            with suppress(Error):  # so that workers witness what is deleted once this returns
+                await self.refresher.refresh(name)
+        return entry
 
     async def refresh(self, attempt: Attempt, name: str, waiver: Waiver) -> Entry | None:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
@@ -269,10 +273,11 @@ class Catalog:
         with suppress(NotFound):
             if (waiver.remove or waiver.accept) and not self.following.has_aside(old.lineage):
                 before, after = await self.refresher.table(old), await self.refresher.table(new)
-                gone = before.by_path.keys() - after.by_path.keys()
-                if waiver.remove and not fnmatch.filter(gone, waiver.remove):
+                aside = [set_aside.paths_in(await self.refresher.places(e)) for e in (old, new)]
+                gone = (before.by_path.keys() - after.by_path.keys()) | (aside[0] - aside[1])
+                if waiver.remove and not any(matches(path, waiver.remove) for path in gone):
                     told.append(f"`remove` matched no file that lacks an original: {waiver.remove}")
-                if waiver.accept and not fnmatch.filter(after.by_path, waiver.accept):
+                if waiver.accept and not any(matches(p, waiver.accept) for p in after.by_path):
                     told.append(f"`accept` matched no file: {waiver.accept}")
         return told
 
@@ -281,9 +286,14 @@ class Catalog:
         sites = {name: site_of(worker.hello) for name, worker in self._workers.live.items()}
         return Safety(sites, places, entry.copies, failing)
 
-    async def _as_announced(self, entry: Entry) -> Entry:
+    async def _as_watched(self, entry: Entry) -> Entry:
+        facts = await self.refresher.table(entry), await self.refresher.places(entry)
+        return changed(entry, places=await self._entries.store(inventory.as_watched(*facts)))
+
+    async def _as_announced(self, entry: Entry, is_added: bool = False) -> Entry:
         """A table that has just been surveyed, with the files that it then had."""
-        facts = await self.refresher.places(entry), entry.refresh_problem
+        why = entry.refresh_problem and is_added and remedies.for_add(entry.refresh_problem)
+        facts = await self.refresher.places(entry), why or entry.refresh_problem
         places = inventory.of_watched(entry.name, self._workers, *facts)
         return changed(entry, places=await self._entries.store(places))
 
@@ -491,6 +501,7 @@ class Catalog:
         """Make sure that the workers who can list this source are here, or are forgotten."""
         expected = await self.enrol() if forget_absent or source.startswith(ON_WORKERS) else set()
         absent = await reconcile.await_workers(self._workers, expected)
+        self._workers.require_reach(None if absent else ())
         if absent and not forget_absent:
             raise TableError(
                 "the table would lack any files that only absent workers hold "

@@ -38,6 +38,9 @@ SIDE_FILES = re.compile(r"manifest-(files|summary)\.(json|md5|checksum)")  # Dyn
 """What writers leave among their output, in its own format, that is none of its rows."""
 KAFKA_PARTS = re.compile(r".+(?:\+\d+\+\d+|([\W_])\d+\1\d{10,})(?P<part>\.keys|\.headers)\..+")
 """Kafka Connect's S3 sink may store these beside the file of the same records' values."""
+WORKER_MARK = "worker.json"
+WORKER_OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
+"""A worker's folder may lie inside a source. What it keeps there is no table's file."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
@@ -213,6 +216,8 @@ class Walk:
                         enter(self._real(path), path, status.st_dev)
                     names = _names(self._real(path))
                     self.bare += [path] * all(name.startswith(".") for name in names)
+                    if WORKER_MARK in names and "packs" in names:
+                        names = [name for name in names if name not in (WORKER_MARK, *WORKER_OWN)]
                     opened.append((path, below, names))
                     markers += [self._real(join(path, n)) for n in filter(commits.is_marker, names)]
                 elif status and is_wanted:

@@ -84,8 +84,8 @@ def place_shards(
 ) -> list[tuple[str, ...]]:
     """The holders of each of `count` shards, the faster first.
 
-    A shard has so many holders, each in its own zone, or else on its own host. If there are only two
-    of those, its three are in both. A fast holder is paired with a slow one if there is a choice.
+    A shard has so many holders, each in its own zone, or else on its own host. With only two of
+    those, its three are in both. A fast holder is paired with a slow one where there is a choice.
     `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
     result that is passed back with the same pool does not change. `files` gives the holders of each
     of the table's files.

@@ -75,8 +75,7 @@ def _no_failed_estimate() -> Iterator[None]:
     def checked(cluster: foresum.LocalCluster) -> None:
         logs = [log.read_text(errors="replace") for log in cluster.folder.glob("*/node.log")]
         close(cluster)
-        faults = [line for log in logs for line in log.splitlines() if FAILED in line]
-        assert not [line for line in faults if "a planted fault" not in line]
+        assert not [line for log in logs for line in log.splitlines() if FAILED in line]
 
     with patch.object(foresum.LocalCluster, "close", checked):
         yield

@@ -1,7 +1,6 @@
 """Whatever goes wrong in an estimate, the job reaches its exact answer."""
 
 import os
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +10,7 @@ import pytest
 import foresum
 from foresum.model.job import Tolerance
 from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
+from foresum.planner.compute.faults import FAILED
 
 SPEND = "SELECT sum(price_micros) AS spend FROM events WHERE latency_ms % 3 = 1"
 PLANTED = """
@@ -38,7 +38,7 @@ slices.estimate_slices = estimate_slices
 def test_a_tiny_target_gives_the_exact_answer(db, true_answer, options):
     job = db.submit(SPEND, reuse=False, **options)
     assert job.result() == true_answer(SPEND)
-    assert not any("an estimate failed" in event.text for event in job.log())
+    assert not any(FAILED in event.text for event in job.log())
 
 
 def test_one_huge_float_fails_no_sum(db, tmp_path):
@@ -54,7 +54,7 @@ def test_one_huge_float_fails_no_sum(db, tmp_path):
     assert (
         job.result()[0][0].as_py() == rows["cost"].to_numpy()[np.array(rows["id"]) % 10 != 5].sum()
     )
-    assert not any("an estimate failed" in event.text for event in job.log())
+    assert not any(FAILED in event.text for event in job.log())
     table.drop()
 
 
@@ -77,4 +77,5 @@ def test_a_bug_in_an_estimate_is_logged_and_costs_only_the_early_answers(
         db.add_table("events", ad_log, seed=1).wait()
         for sql in queries:
             assert db.submit(sql, error=0.3).result() == true_answer(sql)
-        assert "a planted fault" in Path(cluster.nodes[0].folder, "node.log").read_text()
+        assert FAILED in (log := cluster.nodes[0].folder / "node.log").read_text()
+        log.unlink()  # or it would fail this test, as it does any other

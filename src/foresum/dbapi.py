@@ -2,11 +2,11 @@
 
 Such tools know nothing of error bars, so a cursor gives the exact answer. One that is asked to be
 `approximate` stops at ready instead, and then each measure `x` comes with `x_low` and `x_high`.
-A statement that makes or drops a view or a table takes effect at once: there are no transactions.
+A write takes effect at once: there are no transactions.
 """
 
 import datetime
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import chain, islice
 from typing import Any, Self
@@ -18,6 +18,7 @@ from foresum.client.connection import Params
 from foresum.client.converting import converting, for_python
 from foresum.model import errors
 from foresum.model.errors import Error
+from foresum.model.sql.statements import opens_a_change, opens_a_write, read_statement
 
 apilevel, threadsafety, paramstyle = "2.0", 2, "qmark"
 Row = tuple[Any, ...]
@@ -86,6 +87,8 @@ class Connection:
     def __init__(self, db: client.Connection, allow_stale: bool = False) -> None:
         self._db: client.Connection | None = db
         self._defaults = {"allow_stale": allow_stale}
+        self._has_written = False
+        """Whether a write may have taken effect since the last `commit` or `rollback`."""
 
     def __enter__(self) -> Self:
         return self
@@ -96,18 +99,34 @@ class Connection:
     def cursor(self, approximate: bool = False, **options: Any) -> "Cursor":
         """`options` are those of `foresum.Connection.submit`."""
         self._open()
-        return Cursor(self._open, {**self._defaults, **options, "stop_when_ready": approximate})
+        return Cursor(self, {**self._defaults, **options, "stop_when_ready": approximate})
 
     def commit(self) -> None:
         self._open()
+        self._has_written = False
 
     def rollback(self) -> None:
+        """Raises `NotSupportedError` if there is something to undo."""
         self._open()
+        if self._has_written:
+            self._has_written = False
+            why = "each write took effect at once. For transactions, connect with a Postgres driver"
+            raise NotSupportedError(f"nothing was rolled back, as {why}")
 
     def close(self) -> None:
         if self._db is not None:
             self._db.close()
         self._db = None
+
+    def _query(self, sql: str, params: Params | None, options: dict[str, Any]) -> client.Snapshot:
+        db, is_write = self._open(), opens_a_write(sql)
+        try:
+            return db.query(sql, params, **options)
+        except (errors.QueryError, errors.NotFound, errors.Denied, errors.JobStopped):
+            is_write = False
+            raise
+        finally:
+            self._has_written |= is_write
 
     def _open(self) -> client.Connection:
         if self._db is None:
@@ -116,12 +135,12 @@ class Connection:
 
 
 class Cursor:
-    def __init__(self, db: Callable[[], client.Connection], options: dict[str, Any]) -> None:
+    def __init__(self, connection: Connection, options: dict[str, Any]) -> None:
         self.arraysize, self.rowcount = 1, -1
         self.description: list[Row] | None = None
         self.snapshot: client.Snapshot | None = None
         """Where the rows come from."""
-        self._db, self._options, self._closed = db, options, False
+        self._connection, self._options, self._closed = connection, options, False
         self._rows: Iterator[Row] | None = None
 
     def __enter__(self) -> Self:
@@ -137,16 +156,17 @@ class Cursor:
         self._check()
         self._rows, self.description, self.rowcount = None, None, -1
         with _translated():
-            self.snapshot = self._db().query(operation, parameters, **self._options)
+            self.snapshot = self._connection._query(operation, parameters, self._options)
             pages = self.snapshot.pages()
             first = next(pages)
         self.description = [(f.name, str(f.type), *[None] * 4, True) for f in first.schema]
-        self.rowcount = self.snapshot.num_rows
+        change = read_statement(operation).change if opens_a_change(operation) else None
+        self.rowcount = first[0][0].as_py() if change and change.is_edit else self.snapshot.num_rows
         self._rows = chain.from_iterable(map(_tuples, chain([first], pages)))
         return self
 
     def executemany(self, operation: str, all_parameters: Sequence[Params]) -> None:
-        raise NotSupportedError("executemany is for changing rows, which Foresum never does")
+        raise NotSupportedError("executemany is not supported: give one INSERT all the rows")
 
     def fetchone(self) -> Row | None:
         return next(iter(self._take(1)), None)
@@ -176,7 +196,7 @@ class Cursor:
         return taken
 
     def _check(self) -> None:
-        self._db()
+        self._connection._open()
         if self._closed:
             raise InterfaceError("the cursor is closed")
 

@@ -77,5 +77,6 @@ def test_a_bug_in_an_estimate_is_logged_and_costs_only_the_early_answers(
         db.add_table("events", ad_log, seed=1).wait()
         for sql in queries:
             assert db.submit(sql, error=0.3).result() == true_answer(sql)
-        assert FAILED in (log := cluster.nodes[0].folder / "node.log").read_text()
+        log = cluster.nodes[0].folder / "node.log"
+        assert FAILED in log.read_text()
         log.unlink()  # or it would fail this test, as it does any other

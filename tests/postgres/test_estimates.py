@@ -1,5 +1,8 @@
 """A BI tool gets an estimate in the shape that it asked for, and is told that it is one."""
 
+from contextlib import suppress
+
+import numpy as np
 import polars
 import psycopg
 import pyarrow as pa
@@ -72,6 +75,30 @@ def test_a_column_with_no_target_holds_nothing_up(bi):
     for name, value in ("targets", "n=-1"), ("bounds", "all"), ("on_limit", "worst"):
         with pytest.raises(psycopg.errors.InvalidParameterValue):
             bi.execute(f"SET foresum.{name} = '{value}'")
+
+
+def test_a_value_with_an_open_bound_is_not_shown_bare(bi):
+    sql = SPEND.format("count(*) AS n, count(DISTINCT auction_id % 99991) AS ids")
+    bi.execute("SET foresum.targets = 'ids=none'")
+    assert [ids for _, n, ids in bi.execute(sql) if n] == [None] * 4
+    assert "but for the column ids" in bi.told[0]
+    bi.execute("SET foresum.bounds = columns")
+    assert all(row[2] and row[-1] is None for row in bi.execute(sql))
+
+
+def test_no_client_takes_a_snapshot_with_no_estimate_for_the_best_answer(shared_cluster, bi):
+    """At some of these costs, the money runs out once the state is too large to keep."""
+    heavy = "SELECT count(*) FROM (SELECT user_id FROM events GROUP BY 1 HAVING count(*) > 3) z"
+    with foresum.connect(shared_cluster.url) as db:
+        for cost in (10.0**-power for power in np.arange(3.25, 5.5, 0.25)):
+            bi.execute(f"SET foresum.max_cost = {cost:.12f}; SET foresum.on_limit = best")
+            with suppress(psycopg.errors.QueryCanceled):
+                assert len(bi.execute(heavy).fetchall()) == 1
+            with suppress(foresum.JobStopped):
+                assert db.query(heavy, max_cost=cost, on_limit="best", reuse=False).num_rows == 1
+            words = ["query", heavy, "--max-cost", str(cost), "--on-limit", "best", "--no-reuse"]
+            run = CliRunner().invoke(main, [*words, "--format", "csv", "--url", shared_cluster.url])
+            assert len(run.stdout.splitlines()) == (0 if run.exit_code else 2)
 
 
 def test_every_client_can_take_the_best_answer_at_a_limit(shared_cluster, bi):

@@ -6,6 +6,7 @@ the command that needs it, so that help is instant.
 
 import _thread
 import errno
+import io
 import os
 import signal
 import sys
@@ -93,6 +94,10 @@ def main() -> None:
       foresum query "SELECT country, sum(price) FROM 'logs/*.parquet' GROUP BY ALL"
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins every core
+    if isinstance(getattr(out := sys.stdout, "buffer", None), io.RawIOBase):
+        # With PYTHONUNBUFFERED, what a write to a pipe or a full disk left out would be lost.
+        whole = io.BufferedWriter(io.FileIO(out.fileno(), "w", closefd=False))
+        sys.stdout = io.TextIOWrapper(whole, out.encoding, out.errors, line_buffering=True)
     warnings.formatwarning = lambda message, *_, **__: f"Warning: {message}\n"
 
 

@@ -27,6 +27,7 @@ from foresum.client.job import TOO_LATE, ending_at_interrupt, is_too_late, telli
 from foresum.client.transport import ahead
 from foresum.model.arrow.export import AT_ONCE, Exporter, Format
 from foresum.model.errors import Error
+from foresum.model.success import is_success
 from foresum.system import drafted
 
 STYLES = {"estimate": "bold black on yellow", "ready": "bold black on cyan", "exact": "bold green"}
@@ -215,17 +216,16 @@ def run(job: Job, output: Output, cancel: bool, is_best_enough: bool = False) ->
                 say(TOO_LATE.format(job.id))
                 return run(job, output, cancel=False)
             follower.best = job.snapshot() if job.progress.version else None
-    if follower.best is not None:
+    best = follower.best
+    if best is not None and not is_success(job.request, best.manifest, takes_best=True):
+        best = None
+    if best is not None:
         with guarded(job), telling_outcome(job):
-            write(job, follower.best, output)
+            write(job, best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")
-    elif whole and not (follower.best and _as_asked(job, follower.best)):
-        if not (is_best_enough and follower.best and job.progress.state == "stopped"):
+    elif whole and not (best and is_success(job.request, best.manifest)):
+        if not (is_best_enough and best and job.progress.state == "stopped"):
             raise job.why_stopped()
         say(f"{job.why_stopped()}. This is its best estimate")
     return whole
-
-
-def _as_asked(job: Job, snapshot: Snapshot) -> bool:
-    return snapshot.exact or (snapshot.manifest.is_enough and job.request.stop_when_ready)

@@ -39,8 +39,8 @@ from foresum.model.messages.api import (
     TableOptions,
 )
 from foresum.model.sql.parameters import portable
-from foresum.model.sql.statements import opens_a_write
 from foresum.model.strict import whole
+from foresum.model.success import is_success
 
 T = TypeVar("T")
 Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
@@ -392,7 +392,8 @@ class Connection:
 
         Unless told `stop_when_ready=False`, it stops at the first ready one that has bounds.
         Unless told `allow_stale=True`, it raises `Stale` for a stale one.
-        With `on_limit="best"`, a job that stops at a limit gives its newest one, and a warning.
+        With `on_limit="best"`, a job that stops at a limit gives its newest one, and a warning,
+        if that has an estimate.
         """
         if on_limit not in ("error", "best"):
             raise QueryError(f"bad option: on_limit is 'error' or 'best', not {on_limit!r}")
@@ -403,12 +404,13 @@ class Connection:
             is_early = job.request.stop_when_ready and not is_change(sql)
             try:
                 last = job.wait_ready() if is_early else job.wait_exact()
-                last = last if last.exact or last.manifest.is_enough else job.wait_exact()
+                last = last if is_success(job.request, last.manifest) else job.wait_exact()
             except JobStopped as stop:
                 has_best = job.progress.state == "stopped" and job.progress.version
-                if on_limit == "error" or not has_best or opens_a_write(sql):
+                if on_limit == "error" or not has_best:
                     raise
-                last = job.snapshot()
+                if not is_success(job.request, (last := job.snapshot()).manifest, takes_best=True):
+                    raise
                 warnings.warn(harmless(f"{stop}. This is its best estimate"), stacklevel=2)
         job.require_fresh(last)
         return last

@@ -10,6 +10,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from hashlib import sha256
 from math import inf
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -21,7 +22,7 @@ from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, noting_interrupts, route
 from foresum.model.codec import decode
-from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
+from foresum.model.errors import Error, JobStopped, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
 from foresum.model.messages.api import STORED, Answered, Compiled, JobInfo, Update
 from foresum.model.messages.control import Event
@@ -97,9 +98,9 @@ class Job:
         self._lock = threading.Lock()
 
     @classmethod
-    def submit(cls, store: Store, request: Request, prefetch: bool = False) -> Self:
+    def submit(cls, store: Store, request: Request, prefetch: bool = False, id: str = "") -> Self:
         """The id is chosen here, so that however often the call is repeated it makes one job."""
-        path = route("jobs", id := secrets.token_hex(8))
+        path = route("jobs", id := id or secrets.token_hex(8))
         if is_change(request.sql):
             reply = store.transport.write("PUT", path, request)
         elif opens_a_write(request.sql):
@@ -142,13 +143,24 @@ class Job:
         self.progress = self._call("POST", "/cancel").json(JobInfo).progress
 
     def resume(self) -> "Job":
-        """A job that takes this query to its exact answer: a new one, if this ended short of it."""
+        """A job that takes this query to its exact answer: a new one, if this ended short of it.
+
+        A write takes effect once, however often it is resumed, as its next job has a fixed id.
+        """
         if self.refresh().state == "exact":
             return self
         request = replace(self.request, stop_when_ready=False, deadline=None, max_cost=None)
-        if self.progress.state == "running" and request == self.request:
+        is_write = opens_a_write(request.sql)
+        if self.progress.state == "running" and (is_write or request == self.request):
             return self
-        return Job.submit(self._store, request)
+        if not is_write:
+            return Job.submit(self._store, request)
+        id = sha256(f"after {self.id} of {self.submitted}".encode()).hexdigest()[:16]
+        try:
+            reply = self._transport.call("GET", route("jobs", id))
+        except NotFound:
+            return Job.submit(self._store, request, id=id)
+        return Job(self._store, reply.json(JobInfo), reply.coordinator).resume()
 
     def delete(self) -> None:
         """Stop the job and remove its snapshots."""

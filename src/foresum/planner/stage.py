@@ -371,7 +371,7 @@ class RunningStage:
 
     def lack_of_money(self, now: float) -> str:
         """Why the job must stop now, if the money does not cover this stage."""
-        is_published = self._rounds.is_caught_up or self.life.is_in("finishing")
+        is_published = self._rounds.is_caught_up or self._is_futile or self.life.is_in("finishing")
         if self.shards.is_awaited and not self.scans.waiting:
             self._allotment.is_broke = self.shards.is_broke
         return self._allotment.excuse(
@@ -478,15 +478,19 @@ class RunningStage:
         quick = quick_bulk(self.scans.machines(now), self._tuning, now)
         return is_quick(self.plan, self.table, self.scans.waiting, quick)
 
+    @property
+    def _is_futile(self) -> bool:
+        """Whether a round would merge the state, and then show or keep none of it."""
+        return self._has_no_estimate and self.accumulator.size > self._tuning.resume_bytes
+
     def _estimate(self, now: float) -> None:
         life, rounds = self.life, self._rounds
         if now < rounds.put_off or (self._sweep.is_racing and not self._has_a_lead):
             return
         is_eager = not (self._publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
-        is_futile = self._has_no_estimate and self.accumulator.size > self._tuning.resume_bytes
-        is_wanted = is_eager or life.age >= self._publisher.due
-        is_wanted &= not is_futile  # a round would merge the state, and then show or keep none
+        is_futile = self._is_futile
+        is_wanted = (is_eager or life.age >= self._publisher.due) and not is_futile
         if is_futile and life.is_in("sampling", "ranked"):
             life.move("queued", "it can be ready only when it is exact")
         if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.tasks):

@@ -77,6 +77,7 @@ from foresum.model.sql.statements import (
     place_of_destination,
     read_statement,
 )
+from foresum.model.success import is_success
 
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
@@ -481,7 +482,8 @@ class StatementRunner:
         try:
             return await self._outcomes.answer(self._session, request)
         except StoppedShort as stop:
-            if stop.best is None or self._settings.get("foresum.on_limit").lower() != "best":
+            takes_best = self._settings.get("foresum.on_limit").lower() == "best"
+            if stop.best is None or not is_success(request, stop.best, takes_best):
                 raise
             return stop.best
 
@@ -523,7 +525,7 @@ class StatementRunner:
 
         warnings = (*manifest.warnings, *meant.warnings)
         result = ResultSet(_headings(shape, values), pieces, warnings, require_access)
-        return _with_numerics(result._replace(notice=notice_of(manifest)), meant.numerics)
+        return _with_numerics(result._replace(notice=notice_of(request, manifest)), meant.numerics)
 
 
 def _cast(insert: Statement, types: Mapping[str, str]) -> list[Token]:

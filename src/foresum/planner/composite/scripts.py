@@ -95,7 +95,7 @@ def plan_stages(engine: Engine, question: Question, results: Results) -> StagePl
         raise
     stage_plan = StagePlan(script, plans, [], {})
     if script.columns is None or not plans:
-        return stage_plan
+        return stage_plan._replace(measures=list(script.measures))
     stage_plan = (
         _ending_in_a_stage(stage_plan, request)
         if script.rest is None

@@ -185,19 +185,22 @@ def blind_edit():
 
 
 def torn_read():
-    """A slow submit pins a table of files as it is by then, and not as its other tables were."""
+    """A slow submit pins one table as it is by then, and not as its other tables were."""
     import asyncio
 
-    from foresum.coordinator.files.freshness import Following
+    from foresum.coordinator.jobs.submitting import Submits
 
-    async def newest(self, entry, is_joined, asked=float("inf")):
-        follower, end = self._followers.get(entry.lineage), time.monotonic() + 4
-        is_late = follower and entry.folders and entry.name == "attic" and is_joined
-        while is_late and follower.entry.source == entry.source and time.monotonic() < end:
-            await asyncio.sleep(0.05)
-        return await self._newest(entry, is_joined, asked)
+    checked = Submits._checked
 
-    Following.for_job = newest
+    async def slowly(self, stored, *rest):
+        end, entry = time.monotonic() + 30, self._catalog.access.entry
+        if {"recent", "attic"} <= stored.keys() and entry("everything"):
+            while entry("attic").source == stored["attic"].source and time.monotonic() < end:
+                await asyncio.sleep(0.05)
+            stored = stored | {"attic": entry("attic")}
+        return await checked(self, stored, *rest)
+
+    Submits._checked = slowly
 
 
 def early_reply():

@@ -1,7 +1,7 @@
 """A commit is cut short at each of its steps, and is then tried again or given up."""
 
 import os
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import count
 
@@ -122,3 +122,16 @@ def test_a_disk_that_fills_as_the_staging_is_made_keeps_no_folder(tmp_path, monk
     with pytest.raises(QueryError, match="No space"):
         open_staging(order, tmp_path)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_store_that_denies_copies_fails_the_job_before_its_decision(place, tmp_path, monkeypatch):
+    def deny(*_):
+        raise PermissionError("AccessDenied")
+
+    monkeypatch.setattr(s3, "copy", deny)
+    allowance = Allowance([place.url.rpartition("/")[0]], [])
+    destination = Destination(place.url, token="denied")
+    open_staging(OpenStaging(destination, allowance), tmp_path)
+    order = attempt(destination, allowance, tmp_path, "a", 1)
+    with pytest.raises(QueryError, match="Denied") if s3.is_url(place.url) else nullcontext():
+        prepare_files(order, tmp_path)

@@ -27,6 +27,7 @@ from foresum.coordinator.access.rules import is_given
 from foresum.coordinator.access.tokens import REVOKED
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.entries import key_of
+from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.jobs import edits, rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.client_liveness import while_wanted
@@ -118,6 +119,8 @@ class Submission(NamedTuple):
     sent: Sent = Sent()
     found: Entry | None = None
     """The table that has the name which a statement is about."""
+    submitted: float | None = None
+    """Of a job that runs again."""
 
 
 class Submits:
@@ -142,6 +145,9 @@ class Submits:
         self._groups, self._turns = governor.groups, governor.turns
         self._placed, self._errands = changes.drafting.placed, catalog.columns.errands
         self._read = partial(statement_of, catalog.columns.errands)
+        self._using = catalog.entries.blobs.using
+        changes.rivals.rerun = self._rerun
+        changes.rivals.jobs_here = lambda: (each.job for each in ownership.owned_jobs.values())
         self._forecaster = Forecaster(store, ownership.planners)
         self._stillness = Stillness(store.mirror)
         self._submitting, self._crowded_at = 0, -inf
@@ -397,6 +403,30 @@ class Submits:
         done = done._replace(unread=(*named, *self._under_views(caller, named)))
         return done._replace(settle=partial(changes.apply, statement, view))
 
+    async def _rerun(self, job: Job, epoch: int) -> bool:
+        """An edit starts again from its text. Its audit record must still tell what it reads."""
+        assert job.makes
+        assert job.written
+        assert self._ownership.moves
+        caller, written = job.makes.caller, job.written
+        query, change, *_ = await self._read(caller.user, written.sql)
+        assert change
+        facts = job.id, caller, replace(written, sql=query), assume_waiting, float, written, change
+        await self._store.mirror.sync()
+        fence = revision_of(self._view, FENCE)
+        statement = Statement(change, caller, Call(job.id, change.name), assume_waiting)
+        left = await self._prepared(Submission(*facts, submitted=job.submitted), statement)
+        names = await self._ownership.planners.table_names(caller.user, left.request.sql)
+        resolved = await self._resolver.resolve(caller, left.request, names)
+        request, entries = await self._refreshed(resolved)
+        new = await self._job_of(left._replace(request=request), entries, with_rows=False)
+        births = {each.edit and each.edit.birth for each in (job, new)}
+        if len(births) > 1 or new.guards.keys() - job.guards.keys():
+            return False
+        new = replace(new, request=replace(job.request, sql=new.request.sql), moves=job.moves)
+        new = replace(new, allowance=job.allowance)
+        return await self._ownership.moves.to_edited(new, epoch, fence)
+
     async def _view_of(self, caller: Caller, sql: str) -> View:
         reads = await self._ownership.planners.table_names(caller.user, sql)
         unread = await self._resolver.unread(caller, sql, reads)
@@ -538,8 +568,9 @@ class Submits:
         user, submission = caller.user, submission._replace(request=resolved.request)
         if self._admission.is_full and not self._may_be_spared(submission, resolved.entries):
             admit()  # to refuse it before its files are checked
-        request, entries = await self._refreshed(resolved, with_rows)
-        job = await self._job_of(submission._replace(request=request), entries, with_rows)
+        with self._using(blob for entry in resolved.entries.values() for blob in entry.blobs):
+            request, entries = await self._refreshed(resolved, with_rows)
+            job = await self._job_of(submission._replace(request=request), entries, with_rows)
         await self._reuse.await_held(job)
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
@@ -560,11 +591,9 @@ class Submits:
             job = replace(job, reads=led.reads, route=led.route)
 
         async def check(is_answered: bool) -> dict[str, int]:
-            """A sweep while it waited to be compiled need not undo that, if it took nothing."""
-            is_intact = all(blob in self._named for blob in job.blobs)
+            """A sweep while it was being compiled need not undo that, unless it is a purge."""
             is_recent = time.monotonic() - began < self._limits.kept_seconds
-            is_intact &= revision_of(self._view, PURGE_BEGUN) <= fence
-            latest = revision_of(self._view, FENCE) if is_intact and is_recent else fence
+            latest = await self._fence_after(job, fence) if is_recent else fence
             left = await premises.confirm(is_answered) if premises else {}
             was_asked = premises and not given.shown and time.monotonic() - began <= RECHECK_SECONDS
             if not was_asked or latest != fence:
@@ -583,7 +612,10 @@ class Submits:
         is_brief = self._reuse.is_answered(leader) if leader else not job.pins
         hold = Hold.of(given.shown, is_brief, self.is_crowded) if given.shown else None
         try:
-            with self._resolver.discreetly(caller, entries, given.request.sql):
+            with (
+                self._resolver.discreetly(caller, entries, given.request.sql),
+                self._using(job.blobs),
+            ):
                 await self._ownership.begin(
                     job,
                     stand_in,
@@ -602,6 +634,15 @@ class Submits:
             if with_rows or len(large_of(entries)) != 1:
                 raise QueryError(str(error)) from None
             await self._create(given, names, premises, with_rows=True)
+
+    async def _fence_after(self, job: Job, fence: int) -> int:
+        """The newest under which its blobs are safe. Those that have lapsed are stored again."""
+        with suppress(NotFound):
+            while revision_of(self._view, PURGE_BEGUN) <= fence < revision_of(self._view, FENCE):
+                latest = revision_of(self._view, FENCE)
+                await self._catalog.entries.write_again(set(job.blobs), self._named)
+                fence = latest
+        return fence
 
     def _must_wait(self, job: Job, leader: str | None) -> bool:
         """One whose answer is there already takes nobody's place."""
@@ -646,6 +687,7 @@ class Submits:
         if sent.began and may_read_clock(request.sql):  # any other must stay like its repeats
             job = replace(job, began=sent.began)
         job = replace(job, versions=versions) if versions else job
+        job = replace(job, submitted=submission.submitted or job.submitted)
         if with_rows and job.whole is None:
             job = replace(job, whole="")
         if change and not makes:

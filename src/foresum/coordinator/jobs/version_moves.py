@@ -181,6 +181,11 @@ class Moves:
         await self._record(compiled, epoch, await self._fence())
         return True
 
+    async def to_edited(self, bound: Job, epoch: int, fence: int) -> bool:
+        """For an edit that another has overtaken. It has no snapshot, and all its pins are new."""
+        await self._commit(bound, [], epoch, fence)
+        return True
+
     async def to_files(self, writing: Job, epoch: int) -> bool:
         """For a job whose answer has proved too large for a lookup. It keeps its versions."""
         await self._commit(

@@ -76,6 +76,7 @@ def in_ledger(mirror, change):
 def install_for_edits():
     """Many write one table, so a write is known by the text of the statement that is in hand."""
     from foresum.coordinator.catalog.entries import Entries
+    from foresum.coordinator.catalog.quotas import STRIPES
     from foresum.coordinator.catalog.turns import Turns
     from foresum.coordinator.files.refresher import Refresher
     from foresum.coordinator.jobs.submitting import Submits
@@ -102,13 +103,15 @@ def install_for_edits():
     def is_aimed():
         return NAME.search(text.get())
 
+    def awaited(names):
+        return () if is_aimed() else set(names).difference(STRIPES)
+
     # An aimed write goes as one whose turn has lapsed, so that many can wait at the same step.
+    # Any may wait in the turn for a quota, so none takes that.
     settle, commit, take, reserve = Submits._settle, Drafting.commit, Turns.of, Turns.reserve
     may_share = Inserts._may_share
     Submits._settle, Drafting.commit = settling, committing
-    Turns.of = lambda self, names, *rest, **more: take(
-        self, () if is_aimed() else names, *rest, **more
-    )
+    Turns.of = lambda self, names, *rest, **more: take(self, awaited(names), *rest, **more)
     Turns.reserve = lambda self, names, *rest: reserve(self, () if is_aimed() else names, *rest)
     Inserts._may_share = lambda self, writes: not writes.is_aimed and may_share(self, writes)
     text, orders = ContextVar("text", default=""), {OpenStaging: "open", AddSnapshot: "snapshot"}

@@ -127,3 +127,21 @@ def test_an_older_schema_statement_does_not_undo_a_later_one(db, pg):
     with pytest.raises(psycopg.errors.SerializationFailure):
         pg.execute("COMMIT")
     run(db, "DROP SCHEMA s")
+
+
+def test_a_connections_job_cannot_be_resumed_outside_it(db, pg):
+    pg.execute("CREATE TABLE t AS SELECT 1 AS x; CREATE TEMPORARY TABLE t AS SELECT 'a' AS x")
+    with pytest.raises(psycopg.DataError):
+        pg.execute("DELETE FROM t WHERE x::INT = 1")
+    with pytest.raises(foresum.QueryError, match="on that connection"):
+        db.jobs("ann")[0].resume()
+    assert run(db, "FROM t") == [(1,)]
+
+
+def test_an_insert_leaves_a_larger_tables_rows_to_the_join_that_needs_them(db, pg):
+    join = "SELECT count(*) FROM t a JOIN t b ON a.x + 30000 < b.x"
+    run(db, "CREATE TABLE t USING iceberg AS SELECT range AS x, hash(range) FROM range(20000)")
+    with pg.transaction():
+        pg.execute("INSERT INTO t VALUES (30002, 0)")
+        assert pg.execute(join).fetchall() == [(2,)]
+    assert run(db, join) == [(2,)]

@@ -88,7 +88,7 @@ def telling_outcome(job: "Job") -> Iterator[None]:
 class Job:
     def __init__(self, store: Store, info: JobInfo, near: int) -> None:
         self.id, self.user, self.submitted = info.id, info.user, info.submitted
-        self.request = info.request
+        self.request, self._is_uncommitted = info.request, info.uncommitted
         self.progress = info.progress
         """How the job stood when last heard of. `refresh()` asks again."""
         self._store, self._transport, self._near = store, store.transport, near
@@ -153,6 +153,11 @@ class Job:
         is_write = opens_a_write(request.sql)
         if self.progress.state == "running" and (is_write or request == self.request):
             return self
+        if self._is_uncommitted:
+            raise QueryError(
+                f"job {self.id} is part of a Postgres transaction, or reads a temporary table. "
+                "Send its statement again on that connection"
+            )
         if not is_write:
             return Job.submit(self._store, request)
         id = sha256(f"after {self.id} of {self.submitted}".encode()).hexdigest()[:16]

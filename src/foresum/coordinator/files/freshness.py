@@ -166,8 +166,10 @@ class Following:
         The files of those never change, so none is stale for want of a look.
         """
         newest = await self._newest(entry, is_joined, asked)
-        if not (entry.folders and entry.source):
+        if not entry.folders:
             return newest
+        if not entry.source:  # it is as a transaction has left it
+            return await self.as_it_was(entry, entry, is_joined)
         follower = self._followers.get(newest.lineage)
         if follower and newest.refresh_problem and not newest.is_outdated:
             known = self.describe(follower.entry, asked=-inf).refresh_problem

@@ -417,7 +417,7 @@ class Refresher:
 
     async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
         places = await self._entries.store(found.places)
-        entry = await self.with_table(entry, found.table)
+        entry = await self.with_table(entry, found.table, may_defer=bool(entry.folders))
         return replace(entry, places=places, refresh_problem=found.problem)
 
     async def _resurvey(self, entry: Entry, terms: Terms) -> Surveyed:

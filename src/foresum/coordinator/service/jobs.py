@@ -13,7 +13,7 @@ from foresum.coordinator.catalog.columns import Columns, censored
 from foresum.coordinator.jobs.service import Jobs, Status
 from foresum.coordinator.service.cancels import Cancels
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.model.catalog.access import Caller
+from foresum.model.catalog.access import UNCOMMITTED, Caller
 from foresum.model.catalog.withholding import HIDDEN_VIEW, Withholding
 from foresum.model.causes import DUCKDB_WORDS
 from foresum.model.codec import encode
@@ -168,9 +168,10 @@ class JobAnswers:
     def _info(self, caller: Caller, status: Status) -> JobInfo:
         job, progress = status.job, self._progress(caller, *status)
         request = job.written or job.request
-        return JobInfo(
-            job.id, job.user, job.submitted, request, progress, names_of(job), self._changed(job)
-        )
+        is_held = bool(job.makes and job.makes.caller.uncommitted)
+        is_held |= any(guard.id == UNCOMMITTED for guard in job.guards.values())
+        tables = names_of(job), self._changed(job), is_held
+        return JobInfo(job.id, job.user, job.submitted, request, progress, *tables)
 
     def _changed(self, job: Job) -> tuple[str, ...]:
         read = job.lookups | job.originals | {name: pin.table for name, pin in job.others.items()}

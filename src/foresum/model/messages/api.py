@@ -63,6 +63,8 @@ class JobInfo(Struct, frozen=True):
     """The names of those that it reads."""
     changed: tuple[str, ...] = ()
     """Those, besides its first large table, that now have other rows than it read."""
+    uncommitted: bool = False
+    """Whether it reads or writes what only its Postgres connection sees."""
 
 
 class Compiled(Struct, frozen=True):

@@ -21,6 +21,7 @@ from faults import (
     changes,
     commits,
     edits,
+    keeping,
     overload,
     peak,
     phases,
@@ -331,6 +332,24 @@ def across_tables(data: Path, out: Path, plant: str | None, seed: int) -> None:
     record.begin()
     with cluster.running(record):
         transfers.play(cluster, record, seed, has_faults=not plant)
+    judge(out, data)
+
+
+@main.command("keeping")
+@data_option
+@out_option
+@click.option("--rounds", default=8, show_default=True, help="Each has a purge and a backup.")
+@seed_option
+def written_tables(data: Path, out: Path, rounds: int, seed: int) -> None:
+    """Mix statements, purges, backups and restores, and search every disk after each purge."""
+    cluster = Cluster(out, 3, 2 * ["fast"], settings=keeping.settings(out, seed))
+    record = Record(out)
+    record.begin()
+    with cluster.running(record), cluster.access.connect() as db:
+        keeper = keeping.Keeper(cluster, record, db, seed)
+        for number in range(rounds):
+            keeper.play(number)
+        keeper.restore_each()
     judge(out, data)
 
 

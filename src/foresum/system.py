@@ -60,7 +60,7 @@ def drafted(path: Path, *, durable: bool = False) -> Iterator[Path]:
         draft.unlink(missing_ok=True)
 
 
-def files_under(*folders: Path) -> set[str]:
+def files_under(*folders: Path | str) -> set[str]:
     """They may come and go meanwhile. Raises if a folder cannot be read."""
 
     def unless_gone(error: OSError) -> None:

@@ -1,5 +1,6 @@
 """Listing and revoking single tokens."""
 
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +12,7 @@ import pytest
 import urllib3
 
 import foresum
+from foresum.cluster import operate
 from foresum.gateway import tokens
 from foresum.gateway.http import jobs, oversight, snapshots, tables
 from foresum.model.codec import table_to_bytes
@@ -153,3 +155,16 @@ def test_a_token_past_the_limit_is_neither_made_nor_sent(secured):
         secured.token("ann", *(f"{n:036}" for n in range(700)))
     with pytest.raises(foresum.Denied, match="over 32 KB"):
         secured.connect("x" * 40_000)
+
+
+def test_a_restore_does_not_revive_a_token_that_an_old_worker_knows_is_revoked(secured, tmp_path):
+    options = {"workers": 1, "planners": 1, "certificates": secured.cluster.config.certificates}
+    leaked = secured.token("leaky")
+    with foresum.LocalCluster(tmp_path / "c", **options) as cluster:
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+        secured.connect(secured.root_token, cluster.url).revoke_token(leaked)
+        eventually((cluster.nodes[-1].folder / "revoked").exists)
+    shutil.rmtree(cluster.nodes[0].folder)
+    with foresum.LocalCluster(tmp_path / "c", **options) as cluster:
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        eventually(lambda: secured.http(leaked, "GET", "/v1/tables", cluster.url).status == 403)

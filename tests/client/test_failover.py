@@ -335,3 +335,10 @@ def test_submits_do_not_queue_behind_one_whose_thread_is_slow_to_start(monkeypat
     answers.append(race.race("c", int, bool, []))
     other.join()
     assert answers == [0, 0]
+
+
+def test_a_wait_for_samples_gives_up_on_work_that_keeps_failing_slowly(scripted):
+    replies = itertools.chain([(202, b""), NO_QUORUM] * 20, itertools.repeat(JOB))
+    server = scripted(lambda _: next(replies))
+    with connect(server, timeout=0.2) as db, pytest.raises(foresum.Unavailable, match="no quorum"):
+        db._transport.call("GET", "/v1/tables/t/sampled")

@@ -25,9 +25,9 @@ def columns(x):
 
 
 @contextmanager
-def earlier(folder, *sizes, **options):
+def earlier(folder, *sizes, edition="escaping", **options):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(Path(__file__).parent / "escaping"), os.pathsep)
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent / edition), os.pathsep)
         cluster = foresum.LocalCluster(folder, *sizes, planners=1, **options)
         with cluster, foresum.connect(cluster.url) as db:
             yield cluster, db
@@ -92,3 +92,16 @@ def test_a_file_that_has_changed_holds_up_only_a_pinned_table_and_until_a_refres
             total(db, "t")
         db.table("t").refresh()
         assert total(db, "t") == 101
+
+
+def test_a_file_at_fault_makes_only_its_own_partition_stale(tmp_path):
+    for day, lines in enumerate([f"{CITY},1\n", f"{CITY},10\n", f"{CITY},100\n{CITY},200"]):
+        (logs := tmp_path / f"logs/day={day}").mkdir(parents=True)
+        (logs / "a.csv").write_text(f"city,x\n{lines}")
+    with earlier(tmp_path / "c", workers=1, edition="lenient") as (_, db):
+        db.add_table("t", tmp_path / "logs", samples=False)
+    with foresum.LocalCluster(tmp_path / "c", workers=1, planners=1) as cluster:
+        db = foresum.connect(cluster.url)
+        answer = db.submit("SELECT sum(x) FROM t").wait_exact(60)
+        assert answer.values[0][0].as_py() == 11 and "day=2/a.csv" in answer.stale[0]
+        assert total(db, "(FROM t WHERE day = 1)") == 10

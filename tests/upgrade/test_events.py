@@ -20,7 +20,7 @@ def test_the_benchmarks_jobs_are_right_and_lists_are_held_to_their_types():
         foresum.connect(cluster.url) as db,
     ):
         with pytest.raises(foresum.TableError, match=r"older release.*unfitting/2\.csv"):
-            db.submit(ITEMS.format("unfitting")).result(90, allow_stale=True)
+            db.submit(ITEMS.format("unfitting")).result(90)
         assert db.submit(ITEMS.format("fitting")).result(90, allow_stale=True)[0][0].as_py() == 113
 
         db.table("events").refresh(forget_absent=True).wait()

@@ -1,6 +1,8 @@
 """Nothing is written beneath the mount point of a volume that is away, not even the first table."""
 
 import asyncio
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -94,3 +96,46 @@ async def test_another_machine_must_see_the_first_tables_folder(place):
         await Rig(place, True, True).write()
     assert not any(place.iterdir())
     await Rig(place, False, False).write()
+
+
+MOUNTING = """
+import subprocess, sys, pathlib, foresum
+from tests.purge.test_leftovers import purge
+from tests.waiting import eventually
+from tests.writes.rig import run
+
+out, is_running = pathlib.Path(sys.argv[1]), sys.argv[2] == "True"
+options = {"folder": out.with_name("cluster"), "workers": 1, "planners": 1, "outputs": [out]}
+
+def mount():
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", out], check=True)
+
+def check(db):
+    eventually(lambda: not is_running or list(out.glob("_foresum/.moved-*")))
+    assert run(db, "SELECT sum(range) FROM t WHERE sin(range) < 2") == [(45,)]
+    run(db, "DROP TABLE t")
+    assert purge(db, "t").is_clean and not list(out.rglob("*.parquet"))
+
+with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
+    run(db, "CREATE TABLE t USING iceberg AS FROM range(10)")
+    if is_running:
+        mount()
+        check(db)
+if not is_running:
+    mount()
+    with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
+        check(db)
+"""
+STOPPED = pytest.mark.xfail(raises=AssertionError, reason="no worker has the hidden folder open")
+
+
+@pytest.mark.parametrize("is_running", [True, pytest.param(False, marks=STOPPED)])
+def test_tables_are_moved_onto_a_volume_that_is_mounted_over_them(tmp_path, is_running):
+    apart = ["unshare", "--mount", "--propagation", "private"]
+    may_mount = [*apart, "mount", "-t", "tmpfs", "tmpfs", tmp_path]
+    if volumes.mount_of(str(tmp_path)) != "/" or subprocess.call(may_mount):
+        pytest.skip("it needs root, and a folder on the root file system")
+    (out := tmp_path / "out").mkdir()
+    words = [*apart, sys.executable, "-c", MOUNTING, out, str(is_running)]
+    assert subprocess.call(words, cwd=Path(__file__).parents[2], timeout=300) == 0
+    assert not any(out.iterdir())

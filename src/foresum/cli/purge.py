@@ -17,7 +17,7 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
 
     That is every job that has read the table, and its samples, rollups and shards. Those are
     then built again from the files that are there now. The exit status is 1 if it is not clean
-    until you act.
+    until you act, or is still at work.
     """
     from rich.filesize import decimal
 
@@ -44,12 +44,12 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say(f"Not clean: these tables may have been made from its old rows: {names}.")
         say("Drop each or make it again, and purge it too.")
     if info.unseen_files:
-        say(f"Not clean: the originals of these files are missing: {', '.join(info.unseen_files)}.")
-        say("Put each back, corrected, or give it up with `tables refresh`.")
+        say(f"Not clean: these files or folders are out of sight: {', '.join(info.unseen_files)}.")
+        say("Put each file back, corrected, or give it up with `tables refresh`.")
         say("If no table has the file any more, purge again to delete its replicas.")
     if info.stray_folders:
         say(f"Not clean: old rows may be left in {', '.join(info.stray_folders)}.")
-        say("Delete each former synopsis store, or .foresum folder, that no other cluster uses.")
+        say("No table here has files there. Delete each that no other cluster uses.")
     if info.written_results:
         say(f"Not clean: a COPY may have left its old rows in {', '.join(info.written_results)}.")
         say("Delete each, or move it away if it may be kept.")
@@ -58,6 +58,6 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say(f"Not clean: delete these files, which have left it: {', '.join(info.old_originals)}.")
     if info.is_clean:
         say("Every node's disk is clean.")
-    say("Earlier backups, and the nodes' logs, are yours to delete.")
-    if not status and info.names_leftovers:
+    say("Earlier backups (see `backup --prune`), and the nodes' logs, are yours to delete.")
+    if info.working or info.names_leftovers:
         sys.exit(1)

@@ -226,7 +226,8 @@ class Transport:
                 now = time.monotonic()
                 self._shunned_until[number] = now + SHUNNED
                 failing_since = failing_since or now
-                if taken_at and method != "GET" and error.__cause__ is None:
+                is_work = method != "GET" or path.endswith("/sampled")
+                if taken_at and is_work and error.__cause__ is None:
                     # The work itself failed, as when storage is down. Its 202s were no progress.
                     self._check_patience(now - (refused_since or now), told)
                     refused_since = refused_since or now

@@ -36,9 +36,9 @@ from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tables.service import ROSTER
 from foresum.coordinator.upgrade.backups import with_marks
 from foresum.coordinator.upgrade.records import upgrade_records
-from foresum.ledger import Change, View, revision_of
+from foresum.ledger import Change, View, keys_under, revision_of
 from foresum.model.catalog.entry import FENCE, RETIRED, TABLES, Entry, Retired
-from foresum.model.catalog.purge import HISTORIES, PURGE_CLEARED, PURGES, History, Purge
+from foresum.model.catalog.purge import HISTORIES, PURGE_CLEARED, PURGES, History, Leftover, Purge
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.job import Job, Progress
@@ -137,6 +137,8 @@ class Backups:
         await self._store.settle(check)
         if CLOSED not in self._view:
             raise Refused("a backup can be restored only into a cluster with no tables or jobs")
+        for key in keys_under(self._view, PURGES):
+            await self._store.settle(partial(_undo, key=key, attempt=attempt))
 
     async def _load(self, order: LoadRecords) -> None:
         await self._store.mirror.sync()
@@ -214,6 +216,15 @@ def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:
     return Change(expect, put | {CLOSED: encode(closure)})
 
 
+def _undo(view: View, key: str, attempt: str) -> Change | None:
+    """The backup may bring back what it erased, unless that proves to have this purge too."""
+    purge, closure = purge_of(view, key), require_attempt(view, attempt)
+    if purge.undone >= purge.rank or closure.batches:  # the call may have been repeated
+        return None
+    expect = {each: view[each].revision for each in (key, CLOSED)}
+    return Change(expect, {key: encode(replace(purge, undone=purge.rank))})
+
+
 def _resumed(own: Purge, loaded: Purge) -> Purge:
     """The backup's record of a purge, with all that the cluster's own has yet to do or keep out.
 
@@ -225,9 +236,18 @@ def _resumed(own: Purge, loaded: Purge) -> Purge:
         coordinators=own.coordinators | loaded.coordinators,
         workers=own.workers | loaded.workers,
         barred=dict(bars),
+        undone=own.undone if own.undone > loaded.rank else loaded.undone,
+        leftovers=(own.leftovers or {}) | (loaded.leftovers or {}) or loaded.leftovers,
+        is_listed=own.is_listed and loaded.is_listed,
+        originals=own.originals | loaded.originals,
+        originals_at=loaded.originals_at or own.originals_at,
         knew_until=max(own.knew_until or own.began, loaded.knew_until or loaded.began),
         source=ON_WORKERS if own.barred and own.source != loaded.source else loaded.source,
     )
+
+
+def _only_named(leftover: Leftover) -> Leftover:
+    return replace(leftover, kind="unknown") if leftover.kind in ("folder", "foreign") else leftover
 
 
 def _rebased(
@@ -255,6 +275,9 @@ def _rebased(
         purge = decode(value, Purge)
         purge = replace(purge, lineage=anew(purge.lineage), successor=anew(purge.successor))
         purge = replace(purge, knew_until=purge.knew_until or purge.began)
+        if purge.leftovers:  # its folders may have the only copy of later writes
+            left = {path: _only_named(each) for path, each in purge.leftovers.items()}
+            purge = replace(purge, leftovers=left)
         return encode(replace(purge, coordinators=purge.coordinators and members, waits={}))
     if key.startswith(RETIRED):
         return encode(as_restored(decode(value, Retired)))

@@ -18,6 +18,7 @@ from pathlib import Path
 import uvloop
 
 from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.access.revocations import share_revocations
 from foresum.coordinator.access.tokens import Tokens
 from foresum.coordinator.audit.archive import Archive
 from foresum.coordinator.audit.forgetting import Forgetting
@@ -48,6 +49,7 @@ from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.purging.ended_tables import EndedTables
 from foresum.coordinator.purging.inspecting import Inspector
+from foresum.coordinator.purging.leftovers import Leftovers, of_table
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import christen, why_closed
@@ -169,13 +171,18 @@ class Coordinator:
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self.catalog.upgrades.uploads.only_uploaded = self._archive.only_uploaded
         self._outputs = config.outputs
+        self._litter = Litter(self.store, entries, self.workers, config.limits.kept_files_hours)
         purging = frozenset(members), catalog.enrol, self._archive, config.outputs
-        beginning = Beginning(shared[0], self.store, catalog.refresher, *purging)
+        folders_of = partial(of_table, self.mirror.records, self._litter)
+        beginning = Beginning(shared[0], self.store, catalog.refresher, *purging, folders_of)
         inspector = Inspector(*shared, catalog.synopsis_store)
         cleaning = inspector, self.planners, self._sweep, self._scrub, self._remask
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
-        self._litter = Litter(self.store, self.workers, config.limits.kept_files_hours)
-        self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning, self._litter)
+        self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
+        self._leftovers = Leftovers(
+            *(self.store, self.workers, self._litter, catalog.synopsis_store, self._archive),
+            *(config.outputs, frozenset(members), self._cleaner.purges),
+        )
         self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
         repairing = shared[0], self.mirror, self.workers, self._is_first_fit
         self._pack_repair = PackRepair(*repairing)
@@ -265,6 +272,8 @@ class Coordinator:
                 parts.create_task(self._unloads.note_mounts(self._is_first_fit))
                 parts.create_task(self.jobs.drafting.leases.run(self.member.name))
                 parts.create_task(self._cleaner.run())
+                parts.create_task(share_revocations(self.mirror, self.workers, self._is_first_fit))
+                parts.create_task(self._leftovers.run(self._is_first_fit))
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())
                 parts.create_task(self._shard_repair.run())
@@ -367,7 +376,7 @@ class Coordinator:
                 **system.answers,
                 **JobAnswers(self.jobs, access, self.catalog.columns).answers,
                 **tables.answers,
-                **PurgeAnswers(self._cleaner, pool, tables.attempt).answers,
+                **PurgeAnswers(self._cleaner, self._leftovers, pool, tables.attempt).answers,
                 **RecountAnswers(
                     access, self.store, self.blobs, self.planners, self.workers
                 ).answers,

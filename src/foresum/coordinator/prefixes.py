@@ -21,8 +21,9 @@ from foresum.model.catalog.schemas import SCHEMAS
 from foresum.model.table_files import FOLDERS
 
 KEPT = (
-    *(TOMBSTONES, GRANTS, INTENTS, RETIRED, GROUPS, USAGE, SCHEMAS),  # no values
+    *(TOMBSTONES, GRANTS, INTENTS, RETIRED, GROUPS, SCHEMAS),  # no values
     *(FORMER_NAMES, RENAMED),  # no values
+    *(USAGE, rules.DELETED),  # a purge blanks their labels
     TABLES,  # a purge rewrites its own, blanks views' columns, and names made tables
     *(rules.JOB, rules.SNAPSHOT, rules.PROGRESS),  # a purge deletes its table's
 )
@@ -31,7 +32,7 @@ MERGED = (
     *(OPEN, SEALED),  # masked as they are written
     STAGINGS,  # a purge waits for their folders to go
     FOLDERS,  # a purge sweeps its table's
-    *(TOKENS, PURGES, HISTORIES, ROSTER, NAMES, STORES, rules.DELETED),  # no values
+    *(TOKENS, PURGES, HISTORIES, ROSTER, NAMES, STORES),  # no values
 )
 """A cluster keeps its own beside the backup's. `backup` joins two that can differ under one key."""
 NEEDLESS = (

@@ -48,7 +48,7 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     schemas_per_user: int = 16
     schema_tables: int = 256
     kept_files_hours: float = 24.0
-    """For so long, the files that such a table no longer has are kept for jobs and restores."""
+    """For so long, the files that such a table no longer has are kept for running jobs."""
     running_jobs: int = 2000
     running_jobs_per_user: int = 500
     unready_jobs_per_user: int = 32
@@ -70,6 +70,11 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     """Past either of these two, the jobs that ended longest ago are deleted."""
     kept_seconds: float = 600.0
     """But not one that ended more recently than this."""
+
+    def __post_init__(self) -> None:
+        for name in "kept_files_hours", "kept_seconds", "usage_days":
+            if not (time := getattr(self, name)) >= 0:  # or all would be deleted at once
+                raise ValueError(f"limits.{name} must be 0 or more, and not {time}")
 
 
 class Audit(Struct, frozen=True, forbid_unknown_fields=True):

@@ -7,7 +7,8 @@ names that file in the table's entry also removes the staging's record. So the l
 only catalog, and a file in a folder is needed just if a staging or an entry's metadata has it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from hashlib import blake2b
 
 from msgspec import Struct
 
@@ -71,6 +72,18 @@ class Folder(Struct, frozen=True):
     """The metadata files that it was last swept by. None if it has been written since."""
     due: float | None = None
     """The seconds that some of its litter had yet to wait at that sweep."""
+    keepers: dict[str, str] = {}
+    """The tables that had been added from its files by that sweep, each with its version."""
+    ids: tuple[str, ...] = ()
+    origins: frozenset[str] | None = None
+    """These two are of the table that last had it, and outlast a drop. 0.6.0 recorded neither."""
+    copied: str = ""
+    """If a restore has given its table copies: the `rows_digest` of the files that it had here."""
+
+
+def rows_digest(paths: Iterable[str]) -> str:
+    names = sorted(path.rpartition("/")[2] for path in paths if path.endswith(".parquet"))
+    return blake2b(" ".join(names).encode(), digest_size=8).hexdigest()
 
 
 def folder_key(path: str) -> str:
@@ -84,16 +97,27 @@ class Snapshot(Struct, frozen=True):
 
 
 class ListFolder(Struct, frozen=True):
-    """Asks a worker for the paths of all its files."""
+    """Asks a worker for the paths of all its files, with their sizes."""
 
     path: str
     volume: str
 
 
+class MatchFiles(Struct, frozen=True):
+    """Asks a worker which of these files each table has, by whatever path."""
+
+    path: str
+    files: list[str]
+    chunks: dict[str, list[str]]
+    """By table, the paths of its chunks that might be among them."""
+    metadata: dict[str, str]
+    """By table, the written table's metadata file that it was added from."""
+
+
 class SweepFolder(Struct, frozen=True):
     """Asks a worker to delete those of the files that no such metadata has had for so long.
 
-    The reply is the seconds until more may go, if any litter is left.
+    The reply is a `Swept`.
     """
 
     path: str
@@ -104,3 +128,12 @@ class SweepFolder(Struct, frozen=True):
     after: str = ""
     elapsed: float = 0.0
     """At least so long has passed since the sweep with that id. No wall clock ages a file."""
+    others: dict[str, list[str]] = {}
+    """By table, more files that must stay."""
+
+
+class Swept(Struct, frozen=True):
+    due: float | None = None
+    """The seconds until more may go, if any litter is left."""
+    keepers: list[str] = []
+    """The tables for which alone some rows were kept."""

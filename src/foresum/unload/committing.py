@@ -121,7 +121,7 @@ def _require_allowed(
     sources = list(map(names, allowance.sources))
     if follows_links and not own[0]:
         sources += [linked for source in sources if not source[0] for linked in _linked(source)]
-    if any(_overlap(own, source) for source in sources):
+    if any(overlap(own, source) for source in sources):
         raise Refused(f"{destination.path} is among a table's files, where COPY may not write")
 
 
@@ -140,10 +140,10 @@ def _linked(source: list[str]) -> Iterator[list[str]]:
             continue
         with suppress(OSError), os.scandir(path) as entries:
             inner = ([*folder, entry.name] for entry in entries if entry.is_dir())
-            due += (each for each in inner if _overlap(each, source))
+            due += (each for each in inner if overlap(each, source))
 
 
-def _overlap(folder: list[str], source: list[str]) -> bool:
+def overlap(folder: list[str], source: list[str]) -> bool:
     """Whether the folder is in what the source names, or holds some of it."""
     for name, pattern in zip(folder, source, strict=False):
         if "**" in pattern:

@@ -11,9 +11,9 @@ from msgspec import DecodeError, json
 
 from foresum.model.catalog.purge import CheckVolumes
 from foresum.model.errors import TableError, Unavailable
-from foresum.model.table_files import ListFolder, Snapshot, SweepFolder
+from foresum.model.table_files import ListFolder, MatchFiles, Snapshot, SweepFolder, Swept
 from foresum.model.unload import AddSnapshot, Destination
-from foresum.system import drafted
+from foresum.system import drafted, files_under
 from foresum.tables.lakes.commit import contents
 from foresum.tables.stores import s3
 from foresum.unload.committing import using
@@ -33,11 +33,7 @@ def add_snapshot(order: AddSnapshot) -> Snapshot:
         return iceberg.add_snapshot(order, store)
 
 
-def list_folder(order: ListFolder) -> list[str]:
-    def refuse(error: OSError) -> None:
-        if not isinstance(error, FileNotFoundError):
-            raise error
-
+def list_folder(order: ListFolder) -> dict[str, int]:
     if check_volumes(CheckVolumes({order.path: {order.volume}}, [])):
         raise Unavailable(
             f"the volume of {order.path} is not mounted. If it was replaced, leave an empty "
@@ -45,17 +41,50 @@ def list_folder(order: ListFolder) -> list[str]:
         )
     with using(Destination(order.path, is_table=True)):
         if s3.is_url(order.path):
-            return [url for url, _, _ in s3.walk(order.path)]
-        walk = os.walk(order.path, onerror=refuse)
-        return [f"{folder}/{name}" for folder, _, names in walk for name in names]
+            return {url: size for url, size, _ in s3.walk(order.path)}
+        return {p: status.st_size for p in files_under(order.path) if (status := _status(p))}
 
 
-def sweep_folder(order: SweepFolder) -> float | None:
+def match_files(order: MatchFiles) -> dict[str, list[str]]:
+    from foresum.unload import iceberg
+
+    had = {table: list(order.chunks.get(table, ())) for table in (*order.chunks, *order.metadata)}
+    with using(Destination(order.path, is_table=True)):
+        for table, source in order.metadata.items():
+            with suppress(FileNotFoundError):  # its chunks are spared all the same
+                had[table] += [source, *iceberg.files_of(source)]
+        by_mark = {mark: path for path in order.files for mark in _marks(path)}
+        found = {
+            table: sorted({by_mark[m] for path in paths for m in _marks(path) if m in by_mark})
+            for table, paths in had.items()
+        }
+    return {table: files for table, files in found.items() if files}
+
+
+def _marks(path: str) -> list[object]:
+    """Two paths of one file have one in common. A staging's name and a file's are both random."""
+    status = _status(path) if path.startswith("/") else None
+    own = [(status.st_dev, status.st_ino)] if status else []
+    return [tuple(path.split("/")[-2:]), *own]
+
+
+def _status(path: str) -> os.stat_result | None:
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return Path(path).stat()
+    return None
+
+
+def sweep_folder(order: SweepFolder) -> Swept:
     from foresum.unload import iceberg
 
     note, last, ages = f"{order.path}/{LITTER}", "", dict[str, float]()
     with using(Destination(order.path, is_table=True)):
         needed = {path for each in order.metadata for path in iceberg.files_of(each)}
+        spared = {
+            table: {path for path in own if path not in needed}
+            for table, own in order.others.items()
+        }
+        needed.update(*spared.values())
         with suppress(FileNotFoundError, DecodeError):
             last, ages = json.decode(contents(note), type=tuple[str, dict[str, float]])
         if last == order.after:
@@ -69,7 +98,8 @@ def sweep_folder(order: SweepFolder) -> float | None:
         elif left:
             with drafted(Path(note)) as draft:
                 draft.write_bytes(json.encode((order.id, left)))
-    return order.seconds - max(left.values()) if left else None
+    keepers = [t for t, own in spared.items() if any(path.endswith(".parquet") for path in own)]
+    return Swept(order.seconds - max(left.values()) if left else None, keepers)
 
 
 def _delete(path: str, folder: str) -> None:

@@ -10,9 +10,11 @@ import os
 import re
 from collections.abc import Iterable
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
 
 from foresum.model.catalog.purge import CheckVolumes
+from foresum.model.table_files import ROOT
 from foresum.model.unload import FindMount
 from foresum.tables.stores import s3
 from foresum.tables.stores.storage import inode
@@ -60,6 +62,12 @@ def volume_of(path: str, places: Iterable[str]) -> str:
     return _described(path, next(each for each in (place, *place.parents) if each.exists()))
 
 
+def mark_of(volume: str) -> Path:
+    """It lies on the volume to which that one's tables have been moved: see `covered`."""
+    name = f".moved-{sha256(os.fsencode(volume)).hexdigest()[:16]}"
+    return Path(volume.partition("\0")[0], ROOT, name)
+
+
 def check_volumes(order: CheckVolumes) -> list[str]:
     return [path for path, own in order.paths.items() if not _is_seen(path, own, order.places)]
 
@@ -75,7 +83,10 @@ def _is_seen(path: str, volumes: set[str], places: list[str]) -> bool:
 
 def _is_here(path: str, volume: str, places: list[str]) -> bool:
     if volume:
-        return volume == _described(path, Path(volume.partition("\0")[0]))
+        anchor = Path(volume.partition("\0")[0])
+        return volume == _described(path, anchor) or (
+            f"/{ROOT}/" in path and mark_of(volume).exists()
+        )
     place = _place_of(path, places)  # 0.5.0 recorded none, but a bare mount point is empty
     return place is not None and (place.is_mount() or any(place.iterdir()))
 

@@ -10,6 +10,7 @@ import ipaddress
 import logging
 import signal
 import socket
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
@@ -49,6 +50,7 @@ from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.system import Background
 from foresum.tables.replicas import LEASE, Adding
+from foresum.unload import covered
 from foresum.watchdog import watch_loop
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
@@ -209,6 +211,8 @@ class Worker:
         try:
             self._executors.fill()
             self._background.start(self._scrubber.run())
+            if place := next((p for p in self._config.outputs[:1] if p.startswith("/")), None):
+                threading.Thread(target=covered.watch, args=[place], daemon=True).start()
             async with asyncio.TaskGroup() as group:
                 memory = group.create_task(self._memory.run())
                 links = group.create_task(self._links.run(hello, calls, orders, self))

@@ -20,6 +20,7 @@ from foresum.coordinator.tables.service import Catalog
 from foresum.coordinator.upgrade.old_rows import renewed
 from foresum.model.catalog.access import Guard
 from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.purge import origin_key
 from foresum.model.catalog.withholding import STALE
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import ANSWERS_EDITION, ColumnsByTable, Job, Pin
@@ -206,6 +207,11 @@ class Repinning:
             copies, loans = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
             job = replace(job, lookups=job.lookups | copies, originals=originals, loans=loans)
+        if job.makes and not job.origins:  # 0.3.0 kept none, and its rows predate any purge
+            read = filter(None, map(self._catalog.access.entry, filter(is_name, job.guards)))
+            inherited = (key for entry in read for key in entry.origins or ())
+            keys = map(origin_key, filter(is_name, job.guards))
+            job = replace(job, origins=dict.fromkeys((*keys, *inherited), 0.0))
         return replace(job, edition=ANSWERS_EDITION, reads={}, route=None)
 
     async def _with_lookup(self, job: Job, name: str, asked: float = inf) -> Job:

@@ -20,10 +20,11 @@ from typing import cast
 from msgspec import Struct
 from msgspec.structs import replace
 
+from foresum.coordinator.access.identity import marks_in
 from foresum.coordinator.catalog.receipts import intent_key
 from foresum.ledger import Change, Record, View, require_fit, revision_of
 from foresum.model.catalog.entry import FENCE
-from foresum.model.catalog.groups import HOUR, Charge
+from foresum.model.catalog.groups import HOUR, Charge, table_digests
 from foresum.model.causes import Cause
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Fenced, NotFound
@@ -310,7 +311,9 @@ def delete(view: View, job: str) -> Change | None:
     if (record := view.get(PROGRESS + job)) is None:
         return None
     keys = JOB + job, PROGRESS + job, f"{SNAPSHOT}{job}/", *_intent(view, job)
-    charge = charge_of(decode(view[JOB + job].value, Job), decode(record.value, Progress))
+    own = decode(view[JOB + job].value, Job)
+    if (charge := charge_of(own, decode(record.value, Progress))).label:
+        charge = replace(charge, tables=table_digests(marks_in(own)))
     return Change({PROGRESS + job: record.revision}, {DELETED + job: encode(charge)}, keys)
 
 

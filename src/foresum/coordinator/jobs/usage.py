@@ -8,7 +8,7 @@ so each coordinator process writes its own running totals for those.
 import secrets
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,14 +21,20 @@ from foresum.model.codec import decode, encode
 
 MOST_ROWS = 4000
 """Of one hour. Past that, its cheapest lose their labels, so that the record fits a commit."""
+MOST_TABLES = 24
+"""Of the digests in one row. A table has about two."""
 
 
 def totals(charges: Iterable[Charge]) -> list[Charge]:
     jobs, costs = Counter[tuple[int, str, str, str]](), defaultdict[object, float](float)
+    tables = dict[object, frozenset[int] | None]()
     for each in charges:
         jobs[key := (each.hour, each.user, each.group, each.label)] += each.jobs
         costs[key] += each.cost
-    return [Charge(*key, count, costs[key]) for key, count in sorted(jobs.items())]
+        if (old := tables.get(key, frozenset())) is not None:
+            both = None if each.tables is None or not each.label else old | each.tables
+            tables[key] = both if len(both or ()) <= MOST_TABLES else None
+    return [Charge(*key, count, costs[key], tables[key]) for key, count in sorted(jobs.items())]
 
 
 def forget_deletions(view: View, keys: list[str], up_to: int) -> Change | None:
@@ -43,6 +49,16 @@ def forget_deletions(view: View, keys: list[str], up_to: int) -> Change | None:
         rows[MOST_ROWS:] = (replace(each, label="") for each in rows[MOST_ROWS:])
         change.expect[key], change.put[key] = revision_of(view, key), _packed(totals(rows))
     return change
+
+
+def without_labels(view: View, key: str, is_erased: Callable[[Charge], bool]) -> Change | None:
+    """For a tombstone or an hour."""
+    old = _charges(key, view.get(key))
+    new = [replace(x, label="", tables=None) if x.label and is_erased(x) else x for x in old]
+    if new == old:
+        return None
+    value = _packed(totals(new)) if key.startswith(USAGE) else encode(new[0])
+    return Change({key: view[key].revision}, {key: value})
 
 
 def _packed(charges: list[Charge]) -> bytes:

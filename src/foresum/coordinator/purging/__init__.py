@@ -8,7 +8,8 @@ picks nothing apart. It keeps the list of the files that are there now, and lets
 3. `unlearning`: other tables lose the rollups that quote those jobs.
 4. `cleaning`: each coordinator sweeps its blobs, scrubs its ledger's files, and watches the workers
    until their own sweeps have taken what nothing names. Each clean node is struck off the record.
+5. `leftovers`: one coordinator sweeps written tables' folders, and records all that it must leave.
 
-All that steps 2 to 4 need is in the ledger. So they outlive the caller and any coordinator, and
+All that steps 2 to 5 need is in the ledger. So they outlive the caller and any coordinator, and
 a node that was down does its part when it returns.
 """

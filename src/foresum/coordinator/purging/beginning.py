@@ -30,13 +30,12 @@ from foresum.coordinator.pool.workers import NAMES
 from foresum.coordinator.purging import erasing, made, replicas
 from foresum.coordinator.purging.outputs import Outputs
 from foresum.coordinator.purging.rewriting import rewritten
-from foresum.coordinator.purging.strays import stray_folders
-from foresum.coordinator.restoring import RESTORED
 from foresum.ledger import Change, revision_of
 from foresum.model.catalog.entry import FENCE, Entry, SourceState
 from foresum.model.catalog.purge import (
     MOST_NAMED,
     PURGE_BEGUN,
+    Leftover,
     Purge,
     Removed,
     history_key,
@@ -65,6 +64,8 @@ class Beginning:
     """Gives every worker that has been seen and not forgotten, once the ledger lists them."""
     archive: Archive | None = None
     outputs: tuple[str, ...] = ()
+    folders_of: Callable[[str], dict[str, Leftover]] = lambda _: {}
+    """Those of a name now. They are listed again once it is cleared, when it may be another's."""
 
     @property
     def written(self) -> Outputs | None:
@@ -109,14 +110,6 @@ class Beginning:
             table = await self.refresher.table(entry)
             paths = [chunk.path for chunk in table.chunks if chunk.id in purge.unseen]
         return (*(paths or [JUST_REMOVED]), *aside)[:MOST_NAMED]
-
-    async def old_originals(self, name: str) -> tuple[str, ...]:
-        entry, refresher = (await self.entries.read(name))[0], self.refresher
-        if not (entry and entry.is_announced):
-            return ()
-        table = await refresher.table(entry)
-        found = await erasing.old_originals(refresher.histories, refresher.looker, entry, table)
-        return tuple(sorted(found)[:MOST_NAMED])
 
     async def catch_up(
         self, purge: Purge, has_returned: bool, forgotten: Set[str]
@@ -219,8 +212,7 @@ class Beginning:
             purge, ids = await outputs.noted_in(purge, last, jobs)
             copies = await self.entries.put(encode(sorted(ids))) if ids else None
             history = replace(history, copies=copies)
-        if RESTORED in view:
-            purge = replace(purge, strays=await stray_folders(looker.workers, view, self.outputs))
+        purge = _following(purge, last, self.folders_of(name))
         erase, unseen = erasing.after_repeat if is_repeat else erasing.after_purge, NONE
         if is_repeat and history.unseen and old and table and _absent(old, table, places):
             unseen = await erasing.undecided(histories, history)  # they may have been moved there
@@ -247,6 +239,7 @@ class Beginning:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
         again = replace(again, made=purge.made, noted=purge.noted, strays=purge.strays)
+        again = _following(again, purge, {})
         again = replace(again, outputs=purge.outputs, ordinal=purge.ordinal, kept=purge.kept)
         again = replace(again, audit_step=purge.audit_step)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
@@ -304,6 +297,16 @@ class Beginning:
             sum(p.size for p in parts.values()),
         )
         return Removed(versions=len(versions), packs=kinds, pack_bytes=size)
+
+
+def _following(purge: Purge, last: Purge | None, folders: dict[str, Leftover]) -> Purge:
+    """What the last one has not struck off is still there."""
+    if last is None:
+        return replace(purge, leftovers=folders)
+    left = {path: replace(each, problem="") for path, each in (last.leftovers or {}).items()}
+    left |= {path: replace(each, tables=()) for path, each in left.items() if each.kind == "folder"}
+    purge = replace(purge, originals=last.originals, originals_at=last.originals_at)
+    return replace(purge, leftovers=left | folders)
 
 
 def _names_in(job: Job) -> Iterable[str]:

@@ -23,19 +23,19 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.copy_to import STAGINGS, Staging, is_foreign, is_held
 from foresum.coordinator.jobs.purged_jobs import AUDIT, QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.coordinator.purging import clearing, erasing, granted, replicas
+from foresum.coordinator.purging import clearing, erasing, granted, labels, originals, replicas
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.coordinator.tables.service import ROSTER
-from foresum.coordinator.writes.litter import Litter
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.catalog.entry import FENCE, key_of
 from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge, origin_key
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
 from foresum.system import drafted, files_under
+from foresum.tables import SHARED
 
 TICK, RETRY_SECONDS = 0.5, 1.0
 LONG_SECONDS = 3.0
@@ -58,7 +58,6 @@ class Cleaner:
     """Removes from its ledger's files all that it has not held since a purge's revision."""
     remask: Callable[[], Awaitable[None]]
     """Takes from the audit log what may be values."""
-    litter: Litter
     purges: dict[str, Purge] = field(default_factory=dict)
     """By key."""
 
@@ -111,6 +110,7 @@ class Cleaner:
             for rule in partial(clearing.delete_jobs, ids=ids), *blanks:
                 while rule(self._view, key):
                     await self._store.settle(partial(rule, key=key))
+            await labels.forget(self._store, purge.table)
             blobs, archive = self.beginning.entries.blobs, self.beginning.archive
             await granted.forget_lost_columns(purge.table, self._store, blobs, archive)
             await self._clear_audit(key)
@@ -165,6 +165,10 @@ class Cleaner:
             if gone := self._forgotten(purge.kept.keys()):
                 rule = partial(clearing.note_kept, kept=dict.fromkeys(gone, frozenset[str]()))
                 await self._store.settle(partial(rule, key=key, revision=purge.revision))
+            if gone := self._forgotten(purge.originals.keys() - {SHARED}):
+                rule = partial(clearing.note_originals, seen=dict.fromkeys(gone, ()))
+                rule = partial(rule, source=purge.originals_at)
+                await self._store.settle(partial(rule, key=key, revision=purge.revision))
         names = {name for purge in purges.values() for name in purge.workers & live}
         clean = await self.inspector.await_clean(names, tell) if names else set()
         refresher = self.beginning.refresher
@@ -172,6 +176,7 @@ class Cleaner:
             if back := clean & purge.workers:
                 await erasing.spare(refresher.histories, refresher.looker, purge.table, back)
                 clean -= await self._note_kept(key, purge, back)
+                await originals.review(self._store, self.beginning.entries, refresher, purge, back)
         await self._strike_off(purges, set(), clean)
         silent = names.intersection(live) - clean
         return f"{in_brief(silent)} does not answer, or cannot read its folder" if silent else None
@@ -205,8 +210,6 @@ class Cleaner:
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
             await self._outlast_stagings(tell)
-            tell("the files that a purged table no longer has are being deleted")
-            await self.litter.purge({p.table.lower() for p in purges.values() if p.coordinators})
             workers = list(self.inspector.workers.live)
             await self.inspector.await_clean(workers, tell)  # of its own builds
             await self.sweep()  # of copies that were on their way

@@ -11,7 +11,14 @@ from foresum.coordinator.jobs.purged_jobs import purge_of
 from foresum.coordinator.jobs.rules import AT_ONCE
 from foresum.ledger import BARRIERS, Change, View
 from foresum.model.catalog.entry import FENCE, TABLES, Entry, is_name, key_of
-from foresum.model.catalog.purge import MOST_NAMED, PURGE_BEGUN, PURGE_CLEARED, Purge
+from foresum.model.catalog.purge import (
+    MOST_NAMED,
+    PURGE_BEGUN,
+    PURGE_CLEARED,
+    Leftover,
+    Purge,
+    purge_key,
+)
 from foresum.model.codec import ChunkSet, decode, encode
 
 MOST_BYTES = 256 << 10
@@ -129,6 +136,52 @@ def note_aside(view: View, key: str, revision: int, paths: Set[str]) -> Change |
     return _changed(view, key, revision, replace(old, aside=aside))
 
 
+def list_leftovers(
+    view: View, key: str, revision: int, found: dict[str, Leftover]
+) -> Change | None:
+    if (old := purge_of(view, key)).is_listed:
+        return None
+    new = replace(old, leftovers=found | (old.leftovers or {}), is_listed=True, strays=())
+    return _changed(view, key, revision, new)
+
+
+def note_leftovers(
+    view: View, key: str, seen: Purge, outcomes: Mapping[str, Leftover | None], members: Set[str]
+) -> Change | None:
+    """Only for those that are still as they were `seen`, or are new.
+
+    A table that has files there must be purged once it has lost them. An output's name may be a
+    value, so the coordinators clean their disks again when that goes.
+    """
+    old, was = purge_of(view, key), seen.leftovers or {}
+    own = dict(old.leftovers or {})
+    outcomes = {path: new for path, new in outcomes.items() if own.get(path) == was.get(path)}
+    outputs = {p for p, new in outcomes.items() if not new and p in own and own[p].kind == "output"}
+    own = {path: each for path, each in (own | outcomes).items() if each}
+    if old.coordinators:  # one that is at it now would strike itself off early
+        own |= {path: was[path] for path in outputs}
+    tables = {name for each in own.values() for name in each.tables if purge_key(name) != key}
+    keys = (purge_key(name) for name in tables if purge_key(name) in view)
+    noted = old.noted | {each: max(purge_of(view, each).rank, old.rank) for each in keys}
+    new = replace(old, leftovers=own, made=tuple(sorted({*old.made, *tables})), noted=noted)
+    if outputs and not old.coordinators:
+        new = replace(new, coordinators=frozenset(members), audit_step="mask")
+    return _changed(view, key, seen.revision, new) if old.is_listed else None
+
+
+def note_originals(
+    view: View, key: str, revision: int, seen: Mapping[str, tuple[str, ...]], source: str
+) -> Change | None:
+    """Only so many are listed, to fit in a commit, but one of each holder."""
+    old, room, originals = purge_of(view, key), MOST_KEPT, dict[str, tuple[str, ...]]()
+    for holder, paths in sorted({**old.originals, **seen}.items()):
+        if paths:
+            originals[holder] = tuple(dict.fromkeys(paths))[: max(room, 1)]
+            room -= len(paths)
+    new = replace(old, originals=originals, originals_at=source if originals else "")
+    return _changed(view, key, revision, new)
+
+
 def add_outputs(view: View, key: str, revision: int, paths: Set[str]) -> Change | None:
     """Their COPYs are not among its suspects, so no `_SUCCESS` clears them."""
     old = purge_of(view, key)
@@ -137,12 +190,18 @@ def add_outputs(view: View, key: str, revision: int, paths: Set[str]) -> Change 
 
 
 def note_outputs(
-    view: View, key: str, old: Purge, outputs: dict[str, float], coordinators: frozenset[str]
+    view: View,
+    key: str,
+    old: Purge,
+    outputs: dict[str, float],
+    coordinators: frozenset[str],
+    made: tuple[str, ...] = (),
 ) -> Change | None:
     """It has them clean their disks again. One that is at it now would strike itself off early."""
     if purge_of(view, key) != old or old.coordinators:
         return None
     new = replace(old, outputs=outputs, coordinators=coordinators, audit_step="mask")
+    new = replace(new, made=made or old.made)
     return _with(view, key, new, Change({}, {}))
 
 

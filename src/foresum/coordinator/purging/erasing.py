@@ -154,17 +154,20 @@ def with_bars(
 
 async def old_originals(
     histories: Histories, looker: Looker, entry: Entry, table: Table
-) -> set[str]:
-    """The erased files that still lie at an announced table's source, which a call only unlists."""
+) -> tuple[dict[str, set[str]], set[str]] | None:
+    """By holder, the paths of the erased files at its source. Then the holders that failed.
+
+    None if no file is erased.
+    """
     screen = await histories.screen(entry.name, entry.source, table)
     if not len(erased := np.setdiff1d(screen.erased, screen.departed)):
-        return set()
+        return None
     files, unread = await _others_at(looker, entry.source, table)
-    found = {f"(files on {holder}, which could not be read)" for holder in unread}
+    found = dict[str, set[str]]()
     for holder, own in files.items():
         among = set(np.intersect1d(matching(own), erased).tolist())
-        found |= {f"{f.path} on {holder}" for f in own if among.intersection(matching([f]))}
-    return found
+        found[holder] = {file.path for file in own if among.intersection(matching([file]))}
+    return found, unread
 
 
 async def _found_at(looker: Looker, source: str, table: Table | None, on: str = "") -> list[Chunk]:

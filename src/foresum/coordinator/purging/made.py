@@ -5,17 +5,19 @@ and is not clean until each has been dropped or made again, and after that purge
 """
 
 import math
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
+from urllib.parse import unquote
 
 from msgspec.structs import replace
 
 from foresum.coordinator.access.identity import Identity, id_key
 from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
-from foresum.ledger import Change, View
+from foresum.ledger import Change, View, keys_under
 from foresum.model.catalog.entry import TABLES, Entry
-from foresum.model.catalog.purge import PURGES, Purge, origin_key, purge_key
+from foresum.model.catalog.purge import HISTORIES, PURGES, History, Purge, origin_key, purge_key
 from foresum.model.codec import decode, encode
 from foresum.model.job import Job
+from foresum.unload.committing import overlap
 
 
 def next_rank(view: View, jobs: Iterable[Job], now: float) -> float:
@@ -65,6 +67,7 @@ def note(view: View, rank: float, unknown: Set[str] = frozenset()) -> Change | N
         purge = purge_of(view, key)
         suspects, identity = unknown & set(map(str.lower, purge.made)), Identity(view, purge.table)
         names = {e.name for e in entries if _has_old_rows(e, purge, identity, suspects)}
+        names |= added_from(view, purge.outputs) - {purge.table}
         if news := {name for name in names if _since(purge, name) < rank}:
             noted = purge.noted | dict.fromkeys(map(purge_key, news), rank)
             new = replace(purge, made=tuple(sorted({*purge.made, *news})), noted=noted)
@@ -79,9 +82,33 @@ def remaining(view: View, purge: Purge, is_followed: bool = False) -> tuple[str,
     for name in purge.made:
         own = purge_of(view, key) if (key := purge_key(name)) in view else None
         is_left = own and (own.coordinators or own.workers) and not (is_followed and own.is_cleared)
-        if own is None or own.rank <= _since(purge, name) or is_left or own.outputs:
+        if own is None or own.rank <= _since(purge, name) or is_left or _has_leftovers(own):
             found.add(name)
     return tuple(sorted(found))
+
+
+def _has_leftovers(purge: Purge) -> bool:
+    """Those that every purge of the cluster has are left to the one that asks."""
+    kinds = {each.kind for each in (purge.leftovers or {}).values()}
+    return bool(purge.outputs or kinds & {"folder", "foreign"})
+
+
+def added_from(view: View, folders: Collection[str], with_ended: bool = False) -> set[str]:
+    """The tables whose sources lie in or around these folders, as those that COPYs wrote."""
+    entries = (decode(view[key].value, Entry) for key in keys_under(view, TABLES) if folders)
+    sources = [(e.name, e.source) for e in entries if not e.is_written and (e.chunks or with_ended)]
+    for key in keys_under(view, HISTORIES) if folders and with_ended else ():
+        name = unquote(key.removeprefix(HISTORIES))
+        sources += ((name, source) for source in decode(view[key].value, History).sources)
+    paths = [folder.split("/") for folder in folders]
+    parts = ((name, source.rstrip("/").split("/")) for name, source in sources if source)
+    return {name for name, source in parts if any(overlap(path, source) for path in paths)}
+
+
+def among(purge: Purge, tables: Iterable[str]) -> tuple[str, ...]:
+    """Its `made`, with these."""
+    by_key = {purge_key(name): name for name in (*sorted(tables, reverse=True), *purge.made)}
+    return tuple(sorted(name for key, name in by_key.items() if key != purge_key(purge.table)))
 
 
 def _since(purge: Purge, name: str) -> float:

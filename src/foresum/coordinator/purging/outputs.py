@@ -24,7 +24,7 @@ from foresum.coordinator.jobs.copy_to import is_foreign
 from foresum.coordinator.jobs.purged_jobs import QUOTING
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Worker, Workers
-from foresum.coordinator.purging import clearing
+from foresum.coordinator.purging import clearing, made
 from foresum.model.catalog.purge import (
     MOST_NAMED,
     CheckVolumes,
@@ -65,7 +65,9 @@ class Outputs:
         if last:
             ids |= await self.archive.suspects(last, copies) & {c.id for c in copies}
         left = await self._left(dict.fromkeys(paths, 0.0), ids, copies)
-        return replace(purge, outputs=left, audit_step="mask"), ids
+        paths.update(copy.path for copy in copies if copy.id in ids)
+        tables = made.among(purge, made.added_from(view, paths, with_ended=True))
+        return replace(purge, outputs=left, made=tables, audit_step="mask"), ids
 
     async def note_late(self, purge: Purge, jobs: Iterable[Job]) -> None:
         """Name the folders of its jobs that were recorded while it began, before those go."""
@@ -82,7 +84,9 @@ class Outputs:
             return
         ids = await self.archive.suspects(purge, copies := await self.archive.copies())
         if (left := await self._left(purge.outputs, ids, copies)) != purge.outputs:
+            tables = made.added_from(self.store.mirror.records, purge.outputs, with_ended=True)
             rule = partial(clearing.note_outputs, outputs=left, coordinators=coordinators)
+            rule = partial(rule, made=made.among(purge, tables))
             await self.store.settle(partial(rule, key=purge_key(purge.table), old=purge))
 
     async def _left(
@@ -101,11 +105,27 @@ class Outputs:
             tokens = await _ask(lookers[0], ReadTokens(reused), dict[str, str]) or {}
             gone = {path for path, token in tokens.items() if (path, id_of_copy(token)) in others}
             gone |= await _gone_for_all(lookers, due - gone)
-            order = CheckVolumes(_volumes(gone, suspects, copies), list(self.places))
-            unseen = await asyncio.gather(*(_unseen(w, order) for w in lookers[: 1 + WITNESSES]))
-            due -= gone - gone.intersection(*unseen)
+            due -= await _in_sight(lookers, _volumes(gone, suspects, copies), self.places)
         left = sorted(coming | due)
         return {path: paths.get(path, 0.0) for path in left[:MOST_NAMED]}
+
+
+async def proved_gone(
+    workers: Workers, volumes: dict[str, set[str]], places: Iterable[str]
+) -> set[str]:
+    """Those of these folders that have no rows, for a worker that has their volumes."""
+    if not (lookers := [each for each in workers.live.values() if each.is_answering]):
+        return set()
+    gone = await _gone_for_all(lookers, set(volumes))
+    return await _in_sight(lookers, {path: volumes[path] for path in gone}, places)
+
+
+async def _in_sight(
+    lookers: list[Worker], volumes: dict[str, set[str]], places: Iterable[str]
+) -> set[str]:
+    order = CheckVolumes(volumes, list(places))
+    unseen = await asyncio.gather(*(_unseen(each, order) for each in lookers[: 1 + WITNESSES]))
+    return volumes.keys() - set(volumes).intersection(*unseen)
 
 
 def _volumes(paths: set[str], suspects: Set[str], copies: list[Copied]) -> dict[str, set[str]]:

@@ -44,7 +44,7 @@ class GroupAnswers:
 
         def rows() -> list[Row]:
             own = (x for x in charges if caller.manages_all_jobs or x.user == caller.user)
-            return [(float(x.hour), *astuple(x)[1:]) for x in totals(own)]
+            return [(float(x.hour), *astuple(x)[1:-1]) for x in totals(own)]
 
         return await asyncio.to_thread(rows)
 

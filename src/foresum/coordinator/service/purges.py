@@ -4,19 +4,27 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.purging import made
+from foresum.coordinator.purging import made, originals
 from foresum.coordinator.purging.cleaning import Cleaner
-from foresum.coordinator.purging.strays import stray_folders
+from foresum.coordinator.purging.leftovers import Leftovers
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.model.catalog.access import Caller
-from foresum.model.catalog.purge import GetPurge, PurgeInfo, PurgeTable, purge_key
+from foresum.model.catalog.purge import (
+    MOST_NAMED,
+    GetPurge,
+    Purge,
+    PurgeInfo,
+    PurgeTable,
+    purge_key,
+)
 from foresum.model.errors import Denied, NotFound
 
 
 @dataclass
 class PurgeAnswers:
     cleaner: Cleaner
+    leftovers: Leftovers
     pool: PoolAnswers
     attempt: Callable[[Visit, PurgeTable], Attempt]
 
@@ -38,31 +46,50 @@ class PurgeAnswers:
         await pool.store.mirror.sync()
         if purge_key(name) not in self.cleaner.purges:
             raise NotFound(f"{name} has not been purged")
-        for table in name, *self.cleaner.purges[purge_key(name)].made:
-            await self._review_outputs(table)
-        purge = self.cleaner.purges[purge_key(name)]
-        coordinators, workers = {pool.name, *pool.detector.fit}, set(pool.workers.live)
+        purges, beginning, key = self.cleaner.purges, self.cleaner.beginning, purge_key(name)
+        for each in map(purge_key, (name, *purges[key].made)):
+            if each in purges and (outputs := beginning.written):
+                await outputs.review(purges[each], beginning.coordinators)
+        if is_reviewed := not self._working(purges[key]):
+            for each in {*map(purge_key, (name, *purges[key].made))} & purges.keys():
+                await self.leftovers.review(each)
+            await originals.review(pool.store, beginning.entries, beginning.refresher, purges[key])
+        purge, coordinators = purges[key], {pool.name, *pool.detector.fit}
+        working = self._working(purge) or (() if is_reviewed else (pool.name,))
         unable = self.cleaner.inspector.unable
-        stuck = purge.workers & workers.intersection(unable)
-        workers -= stuck
-        working = *sorted(purge.coordinators & coordinators), *sorted(purge.workers & workers)
-        absent = *sorted(purge.coordinators - coordinators), *sorted(purge.workers - workers)
+        absent = [*sorted(purge.coordinators), *sorted(purge.workers)]
         waits = {why for name in coordinators if working for why in purge.waits.get(name, ())}
+        stuck = purge.workers & pool.workers.live.keys() & unable.keys()
         waits |= {f"{name} cannot delete from its disk: {unable[name]}" for name in stuck}
-        facts = purge.table, purge.user, purge.began, purge.removed
-        tables = made.remaining(pool.store.mirror.records, purge)
-        files = await self.cleaner.beginning.unseen_files(purge)
-        strays = await stray_folders(pool.workers, pool.store.mirror.records, purge.strays)
-        strays += tuple(await self.cleaner.inspector.synopsis_store.former())
-        strays += self.cleaner.litter.foreign(name)
-        originals = () if working else await self.cleaner.beginning.old_originals(name)
-        left = tables, files, strays, tuple(sorted(purge.outputs)), originals
-        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), *left)
+        left = {} if working else purge.leftovers or {}
+        unseen = {p.rstrip("/.*"): each.problem for p, each in left.items() if each.problem}
+        waits |= {f"cannot clear {path}: {unseen[path]}" for path in sorted(unseen)[:MOST_NAMED]}
 
-    async def _review_outputs(self, name: str) -> None:
-        beginning, purges, key = self.cleaner.beginning, self.cleaner.purges, purge_key(name)
-        if key in purges and (outputs := beginning.written):
-            await outputs.review(purges[key], beginning.coordinators)
+        def free(*kinds: str) -> list[str]:
+            own = (p for p, e in left.items() if e.kind in kinds and not (e.tables or e.problem))
+            return sorted(own)[:MOST_NAMED]
+
+        tables = {name for each in left.values() for name in each.tables}
+        tables.update([purge.table] * bool(purge.undone))
+        tables.update(made.remaining(pool.store.mirror.records, purge))
+        return PurgeInfo(
+            *(purge.table, purge.user, purge.began, purge.removed, working),
+            absent=tuple(name for name in absent if name not in working),
+            waiting=tuple(sorted(waits)),
+            made_tables=tuple(sorted(tables)),
+            unseen_files=(*await beginning.unseen_files(purge), *sorted(unseen)[:MOST_NAMED]),
+            stray_folders=tuple(free("foreign", "unknown", "stray")),
+            written_results=tuple(sorted({*purge.outputs, *free("output")})),
+            old_originals=originals.named(purge),
+        )
+
+    def _working(self, purge: Purge) -> tuple[str, ...]:
+        pool = self.pool
+        coordinators = purge.coordinators & {pool.name, *pool.detector.fit}
+        if not coordinators and self.leftovers.is_working(purge):
+            coordinators = frozenset([pool.name])
+        workers = purge.workers & pool.workers.live.keys() - self.cleaner.inspector.unable.keys()
+        return *sorted(coordinators), *sorted(workers)
 
 
 def _require_operator(caller: Caller) -> None:

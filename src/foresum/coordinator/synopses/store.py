@@ -18,13 +18,14 @@ from typing import TypeVar
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.restoring import LEDGER_ID
 from foresum.coordinator.synopses.pack_holders import Holdings, known_stocks
-from foresum.ledger import Ledger, View
+from foresum.ledger import Ledger, View, keys_under
 from foresum.model.errors import Error, Unavailable
-from foresum.model.messages.store import Deposit, Discard, ListStore, Withdraw
+from foresum.model.messages.store import Deposit, Discard, ListStore, MakeStore, Withdraw
 
 T = TypeVar("T")
 
-STORES = "catalog/stores/"
+STORES, NO_VOLUME = "catalog/stores/", b"1"
+"""A folder's record has its volume: see `unload.volumes`. One in S3, or of 0.6.0, has none."""
 LISTING_SECONDS, RECENT_SECONDS = 300.0, 5.0
 """A listing serves for the first, or for the second if a build or a client waits on it."""
 PIECES_AT_ONCE, DISCARDS_AT_ONCE, WORKERS_TRIED = 32, 1000, 3
@@ -61,8 +62,8 @@ class SynopsisStore:
         if not (url := self.url) or not (due := holdings.ids() - await self.names()):
             return set()
         if not await self._ledger.get(STORES + url):
-            await self._ask_any(ListStore(url, "make"), set[str])
-            await self._ledger.commit({}, {STORES + url: b"1"})
+            volume = await self._ask_any(MakeStore(url), str)
+            await self._ledger.commit({}, {STORES + url: volume.encode() or NO_VOLUME})
         stocks, batches, givers = known_stocks(self._workers), dict[str, list[str]](), set[str]()
         for name in random.sample(list(stocks), len(stocks)):  # some may be unable
             if own := list(stocks[name].on_disk & due):
@@ -117,15 +118,16 @@ class SynopsisStore:
             await self._ask_any(Discard(url, spare[start : start + DISCARDS_AT_ONCE]), type(None))
         self._names.difference_update(spare)
 
-    async def former(self) -> list[str]:
-        """The other folders that may still have pieces. Another cluster may be using them."""
-        urls = [key.removeprefix(STORES) for key in self._view if key.startswith(STORES)]
-        return [url for url in sorted(urls) if url != self.url and await self._may_hold(url)]
+    def former(self) -> dict[str, str]:
+        """The other folders, with their volumes. Another cluster may be using them."""
+        keys = (key for key in keys_under(self._view, STORES) if key != STORES + (self.url or ""))
+        values = {key.removeprefix(STORES): self._view[key].value for key in keys}
+        return {url: "" if own == NO_VOLUME else own.decode() for url, own in values.items()}
 
-    async def _may_hold(self, url: str) -> bool:
-        with suppress(Unavailable):
-            return bool(await self._ask_any(ListStore(url, "ignore"), set[str]))
-        return True
+    async def forget(self, gone: Set[str]) -> None:
+        """Those of the former folders that have proved empty."""
+        for url in gone & self.former().keys():
+            await self._ledger.commit({}, {}, [STORES + url])
 
     async def _ask_any(self, call: object, reply: type[T]) -> T:
         able = [worker for worker in self._workers.live.values() if worker.is_answering]

@@ -82,6 +82,11 @@ class Inspections:
             raise _failure(table, due, problems, self._workers.live, silent)
         return [self._found[key] for key in keys.values()]
 
+    def lacking(self, table: Table) -> set[str]:
+        """The files of which no attempt has found a sound copy."""
+        ids = {id for id, _, _ in self._found}
+        return {chunk.path for chunk in table.chunks if chunk.id not in ids}
+
     def _holders(self, chunk: Chunk) -> list[str]:
         """The live ones, with originals first. Chunks take turns, to spread the work."""
         live, count = self._workers.live, len(chunk.stamps)

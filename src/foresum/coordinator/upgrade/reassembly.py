@@ -3,7 +3,7 @@
 Its chunks keep their ids, holders and replicas, so no record of a file's life is touched.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container
 from urllib.parse import unquote
 
@@ -15,7 +15,7 @@ from foresum.coordinator.upgrade import lakes
 from foresum.coordinator.upgrade.inspections import Found
 from foresum.model.errors import TableError
 from foresum.model.table import NO_TABLE, Chunk, Shape, Table
-from foresum.tables import SHARED, Findings, Survey
+from foresum.tables import SHARED, Findings, Listed, Survey
 from foresum.tables.inspection import Group
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.parquet.proving import remembering
@@ -82,6 +82,25 @@ def reassembled(old: Table, source: str, found: list[Found], declared: Declared 
         next_id=max(old.next_id, chunks[-1].id + 1),
         field_ids=old.field_ids if has_lost_schema else new.field_ids,
     )
+
+
+def refused(old: Table, source: str, found: list[Found]) -> set[str]:
+    """The files that would be left out, if a table of one typical file were to gain the others."""
+
+    def shape_of(each: Found) -> Shape:
+        return each.group.shape
+
+    counts = Counter(map(shape_of, found))
+    first = max(found, key=lambda f: (shape_of(f).dialect.ending == "line", counts[shape_of(f)]))
+    files, table = list[Listed](), None
+    reader = replace(old.reader, accept_duplicates=True)
+    for some in [first], [each for each in found if each is not first]:
+        groups = _groups(some)
+        files += (file for group in groups for file in group.files)
+        survey = Survey(old.name, {SHARED: files}, table, source, reader, typed_as=old)
+        survey.receive(SHARED, Findings(groups, {}))
+        table = assemble(survey)
+    return old.by_path.keys() - (table.by_path if table else {})
 
 
 def keeps_samples(old: Table, new: Table) -> bool:

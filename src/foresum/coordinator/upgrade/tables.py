@@ -6,9 +6,9 @@ The steps are the same for every edition, so none needs to know what another mis
 2. The table is assembled from those findings alone. See `reassembly`.
 3. One commit stores it, stamps its entry, and drops what was derived from the old reading.
 
-A table that would now be refused stays outdated, and its jobs fail with the reason. Unless it is
-pinned, it is first refreshed, as the file at fault may have been deleted or put right. One that has
-lost files stays outdated too, but its jobs get a stale version of the others.
+A table stays outdated while some file would now be refused, or has no sound copy at hand. Unless it
+is pinned, it is first refreshed, as that file may have been deleted or put right. Its jobs get a
+stale version of the other files. They fail with the reason only if no file can be blamed alone.
 """
 
 import asyncio
@@ -17,20 +17,24 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
+from math import inf
 
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import remedies
+from foresum.coordinator.files.freshness import FRESH_SECONDS
 from foresum.coordinator.files.refresher import OF_A_VERSION, Refresher
+from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.upgrade import lakes, reassembly, uploads
-from foresum.coordinator.upgrade.inspections import Inspections
+from foresum.coordinator.upgrade.inspections import Found, Inspections
 from foresum.model.catalog.entry import Entry
-from foresum.model.errors import Error, NotFound, TableError
+from foresum.model.errors import Error, NotFound, TableError, Unavailable
 from foresum.model.table import READER_EDITION, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
 from foresum.tables.erased import without_deleted_values
+from foresum.tables.lakes.commit import Declared
 
 RETRY_SECONDS = 30.0
 UNASKED_AT_ONCE = 4
@@ -48,6 +52,9 @@ class _Upgrade:
     has_tried: asyncio.Event = field(default_factory=asyncio.Event)
     retry: asyncio.Task[None] | None = None
     """It makes the attempts that no job asks for."""
+    began: float = field(default_factory=time.monotonic)
+    checked: tuple[int, float, float] = (0, -inf, 0.0)
+    """The `surveys` that its last refresh left, and when that began, by both clocks."""
 
 
 class Upgrades:
@@ -60,19 +67,21 @@ class Upgrades:
         self._turns = asyncio.Semaphore(UNASKED_AT_ONCE)
 
     async def for_job(self, entry: Entry) -> Entry:
-        """The entry to pin. Raises `TableError` if its files can no longer be taken as they are,
-        and `Unavailable` while some file has no copy at hand. If it is still outdated, it is stale,
-        and is for this job alone."""
+        """The entry to pin. Raises `TableError` if none of its files can be taken as they are,
+        and `Unavailable` while none has a copy at hand. If it is still outdated, it is stale, and
+        is for this job alone."""
         if not entry.source:
             return await self.uploads.for_job(entry)
         while entry.is_outdated:
-            inspections = self._upgrade_of(entry).inspections
+            upgrade = self._upgrade_of(entry)
             await asyncio.wait([attempt := self._attempt(entry)])
             entry, _ = await self._entries.require(entry.name)
             if entry.is_outdated and not attempt.cancelled():
-                is_refused = isinstance(attempt.exception(), TableError) and entry.places
-                if is_refused and (rest := await self._without_lost(entry, inspections)):
-                    return replace(rest, refresh_problem=str(attempt.exception()))
+                error = attempt.exception()
+                has_waited = time.monotonic() - upgrade.began > RETRY_SECONDS  # for late workers
+                is_fault = isinstance(error, TableError | Unavailable if has_waited else TableError)
+                if is_fault and (rest := await self._without_faults(entry, upgrade)):
+                    return replace(rest, refresh_problem=str(error))
                 attempt.result()
         return entry
 
@@ -152,7 +161,10 @@ class Upgrades:
                     raise
                 refreshed.append(entry.table)
                 with suppress(Error):  # the first error names the file
+                    began = time.monotonic(), time.time()
                     await self._refresher.refresh(entry.name)
+                    surveys = (await self._entries.require(entry.name))[0].surveys
+                    self._upgrade_of(entry).checked = surveys, *began
 
     async def _with_remedies(self, entry: Entry, error: str) -> str:
         """A busy table's problem may name only new files, and not the lost ones that hold it up."""
@@ -168,25 +180,52 @@ class Upgrades:
             return
         await self._commit(entry, before, await self._inspected(entry, before, inspections))
 
-    async def _without_lost(self, entry: Entry, inspections: Inspections) -> Entry | None:
-        """It is not committed, so a file that comes back is inspected before it counts."""
-        with suppress(TableError):
+    async def _without_faults(self, entry: Entry, upgrade: _Upgrade) -> Entry | None:
+        """It is not committed, so a file that comes back is inspected before it counts.
+
+        A job that rules out the faulty files is fresh, if a look has just found nothing else.
+        """
+        inspections = upgrade.inspections
+        with suppress(TableError, Unavailable):
             places, table = await self._refresher.places(entry), await self._refresher.table(entry)
-            lost = set(chain(*places.lost.values()))
-            rest = reassembly.without_paths(table, lost)
-            if 0 < len(rest.chunks) < len(table.chunks):
-                rest = reassembly.without_spares(rest, entry.source) or rest
-                rest = await self._inspected(entry, rest, inspections)
-                own = await self._refresher.with_table(replace(entry, table=None), rest)
-                for blob in filter(None, (own.table, own.lookup)):
-                    await self._entries.write_out(blob)
-                return own
+            rest = reassembly.without_paths(table, set(chain(*places.lost.values())))
+            if not rest.chunks:
+                return None
+            rest = reassembly.without_spares(rest, entry.source) or rest
+            if len(inspections.lacking(rest)) == len(rest.chunks):  # a lost file came first
+                with suppress(TableError, Unavailable):
+                    await self._found(entry, rest, inspections)
+            if not (rest := reassembly.without_paths(rest, inspections.lacking(rest))).chunks:
+                return None
+            if not any(chunk.logged for chunk in rest.chunks):
+                found = (await self._found(entry, rest, inspections))[2]
+                odd = await asyncio.to_thread(reassembly.refused, rest, entry.source, found)
+                rest = reassembly.without_paths(rest, odd)
+            if not (faulty := table.by_path.keys() - rest.by_path.keys()):
+                return None
+            rest = await self._inspected(entry, rest, inspections)
+            own = await self._refresher.with_table(replace(entry, table=None), rest)
+            for blob in filter(None, (own.table, own.lookup)):
+                await self._entries.write_out(blob)
+            surveys, began, checked = upgrade.checked
+            is_recent = time.monotonic() - began < (entry.max_age or FRESH_SECONDS) - 1
+            is_seen = expected(entry.source, table, places) <= set(places.listed)
+            if surveys == entry.surveys and is_recent and is_seen and not entry.refresh_problem:
+                by_folder = {path.rpartition("/")[0]: path for path in faulty}
+                return replace(own, disputed=tuple(by_folder.values()), checked=checked)
+            return own
         return None
+
+    async def _found(
+        self, entry: Entry, before: Table, inspections: Inspections
+    ) -> tuple[Table, Declared | None, list[Found]]:
+        is_purged = await self._refresher.histories.last_purge(entry.name) is not None
+        table, declared = await lakes.with_log(self._refresher.looker, entry.source, before)
+        return table, declared, await inspections.of(entry, table, declared, is_purged)
 
     async def _inspected(self, entry: Entry, before: Table, inspections: Inspections) -> Table:
         is_purged = await self._refresher.histories.last_purge(entry.name) is not None
-        table, declared = await lakes.with_log(self._refresher.looker, entry.source, before)
-        found = await inspections.of(entry, table, declared, is_purged)
+        table, declared, found = await self._found(entry, before, inspections)
         table = await asyncio.to_thread(
             reassembly.reassembled, table, entry.source, found, declared
         )

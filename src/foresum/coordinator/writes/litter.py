@@ -1,7 +1,8 @@
 """Deletes the files that written tables no longer have: see `model.table_files`.
 
 A folder is listed first, and the ledger is read after that. So each file in the list was either in
-an open staging, or in a version that an entry named, or can never be needed again.
+an open staging, or in a version that an entry named, or can never be needed again. An operator may
+have added any of them as another table, by any path, so the files of all entries are spared.
 
 A folder that came with a backup may have the only copy of writes that were made since, and may be
 in use by another cluster. So it is never written again, and only a purge sweeps it, once one of
@@ -11,54 +12,75 @@ that cluster's workers shows that this is its successor.
 import asyncio
 import logging
 import random
+import re
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
+from foresum.coordinator.access.identity import id_of
+from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.copy_to import is_foreign
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.restoring import CLOSED
-from foresum.ledger import Change, View, keys_under, revision_of
-from foresum.model.catalog.entry import TABLES, Entry
+from foresum.ledger import Change, Record, View, keys_under, revision_of
+from foresum.model.catalog.entry import TABLES, Entry, key_of
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, Unavailable
 from foresum.model.job import Job
-from foresum.model.table_files import FOLDERS, ROOT, Folder, ListFolder, SweepFolder, folder_key
+from foresum.model.table import Table
+from foresum.model.table_files import (
+    FOLDERS,
+    ROOT,
+    Folder,
+    ListFolder,
+    MatchFiles,
+    SweepFolder,
+    Swept,
+    folder_key,
+)
 from foresum.model.unload import STAGINGS, Staging
+from foresum.wire import Link
 
 LOOK_SECONDS, CALL_SECONDS = 30.0, 600.0
 AGEING_SECONDS = 3600.0
 """Litter is aged so often, as a change of sweeper loses the time since the last sweep."""
+FOLDERS_AT_ONCE = 256
+"""So many are looked at between two turns of the event loop."""
+OWN_METADATA = re.compile(r".*/\d+-\d+\.metadata\.json")
 log = logging.getLogger(__name__)
 
 
-def folders_in(view: View) -> dict[str, Folder]:
-    return {key: decode(view[key].value, Folder) for key in keys_under(view, FOLDERS)}
+def folder_at(view: View, path: str) -> Folder | None:
+    record = view.get(folder_key(path))
+    return decode(record.value, Folder) if record else None
+
+
+def folders_in(view: View) -> list[Folder]:
+    return [decode(view[key].value, Folder) for key in keys_under(view, FOLDERS)]
 
 
 def folder_for(view: View, place: str, table: Entry | None) -> str:
     """Where a table's next files are to go."""
     root = f"{place.rstrip('/')}/{ROOT}/"
     for path in table.folders[-1:] if table else ():
-        record = view.get(folder_key(path))
-        is_ours = record is None or not decode(record.value, Folder).is_restored
-        if is_ours and path.startswith(root):
+        if not ((folder := folder_at(view, path)) and folder.is_restored) and path.startswith(root):
             return path
     return root + secrets.token_hex(8)
 
 
 def folder_of(view: View, entry: Entry, path: str, volume: str, workers: tuple[str, ...]) -> Folder:
     """The record of a new folder, for copies of the table's files."""
-    records = filter(None, (view.get(folder_key(each)) for each in entry.folders))
-    names = (decode(record.value, Folder).tables for record in records)
-    return Folder(path, volume, frozenset([entry.name.lower()]).union(*names), workers)
+    names = (old.tables for each in entry.folders if (old := folder_at(view, each)))
+    return owned(Folder(path, volume, frozenset().union(*names), workers), entry)
 
 
 def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) -> Change:
@@ -66,98 +88,174 @@ def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) ->
     expect, folders = dict[str, int](), dict[str, Folder]()
 
     def known(path: str) -> Folder | None:
-        record = view.get(key := folder_key(path))
-        return folders.get(key) or (decode(record.value, Folder) if record else None)
+        return folders.get(folder_key(path)) or folder_at(view, path)
 
     for job in jobs:
         if job.makes and job.unloads and (staging := rules.staging_of(view, job)):
             key, path = STAGINGS + job.unloads.token, job.unloads.path.rpartition("/")[0]
             expect[key], old = view[key].revision, known(path)
             names = frozenset((job.makes.name.lower(), *(old.tables if old else ())))
-            folders[folder_key(path)] = Folder(path, job.unloads.volume, names, staging.workers)
+            new = Folder(path, job.unloads.volume, names, staging.workers)
+            origins = frozenset(job.origins).union(old.origins or () if old else ())
+            folders[folder_key(path)] = replace(new, ids=old.ids if old else (), origins=origins)
     for entry in filter(None, tables):
         for old in filter(None, map(known, entry.folders)):
-            folders[folder_key(old.path)] = replace(old, tables=old.tables | {entry.name.lower()})
+            folders[folder_key(old.path)] = owned(old, entry)
     put, ended = {key: encode(folder) for key, folder in folders.items()}, tuple(expect)
     return Change(expect | {key: revision_of(view, key) for key in put}, put, ended)
 
 
+def owned(folder: Folder, entry: Entry) -> Folder:
+    ids = tuple(sorted({*folder.ids, id_of(entry.name, entry.guard)}))
+    tables, origins = folder.tables | {entry.name.lower()}, frozenset(entry.origins or ())
+    return replace(folder, tables=tables, ids=ids, origins=origins)
+
+
+class Contents(NamedTuple):
+    """Of a folder, but for its open stagings."""
+
+    files: list[str]
+    owners: list[Entry]
+    """The written tables whose folder it is."""
+    others: dict[str, list[str]]
+    """By table, those of the files that it has, though it was added from them."""
+    versions: dict[str, str]
+    """Of those tables."""
+
+
 class Litter:
-    def __init__(self, store: JobStore, workers: Workers, kept_hours: float) -> None:
-        self._store, self._workers, self._seconds = store, workers, 3600 * kept_hours
-        self._view = store.mirror.records
+    def __init__(
+        self, store: JobStore, entries: Entries, workers: Workers, kept_hours: float
+    ) -> None:
+        self._store, self._entries, self._workers = store, entries, workers
+        self._view, self._seconds = store.mirror.records, 3600 * kept_hours
         self._last: dict[str, tuple[str, float]] = {}
         """For each folder with litter, the id of its last sweep from here, and when that ended."""
+        self._owners = defaultdict[str, dict[str, Entry]](dict)
+        """By folder and key."""
+        self._written, self._added = dict[str, Entry](), dict[str, Entry]()
+        """The tables of files, by key."""
+        store.mirror.listeners.append(self._follow)
+
+    def owners(self, path: str) -> list[Entry]:
+        return list(self._owners.get(path, {}).values())
 
     async def run(self, is_my_turn: Callable[[], bool]) -> None:
         while True:
             await asyncio.sleep(min(LOOK_SECONDS, 1 + self._seconds))
-            if not (is_my_turn() and (folders := folders_in(self._view))):
-                continue
-            entries = self._entries()
-            for key, folder in folders.items():
-                waited = time.monotonic() - self._last[key][1] if key in self._last else inf
-                is_due = folder.due is not None and min(folder.due, AGEING_SECONDS) <= waited
-                if is_due or folder.swept != _metadata(folder, entries):
-                    try:
-                        await self._sweep(key, folder, self._seconds)
-                    except Error as error:
-                        log.warning("cannot sweep %s yet: %s", folder.path, error)
+            for number, key in enumerate(keys_under(self._view, FOLDERS) if is_my_turn() else ()):
+                if number % FOLDERS_AT_ONCE == 0:
+                    await asyncio.sleep(0)
+                if key in self._view and CLOSED not in self._view:
+                    await self._tend(key, decode(self._view[key].value, Folder))
 
-    async def purge(self, tables: Collection[str]) -> None:
-        """All that they no longer have goes now, unless it is in another cluster's folder.
+    async def purge(self, folder: Folder) -> list[str]:
+        """All that its table no longer has goes now, even if it came with a backup.
 
-        That leaves a restored folder like any other.
+        Gives the other tables that have some of those files, and so keep them.
         """
-        for key, folder in folders_in(self._view).items():
-            if not (folder.tables.isdisjoint(tables) or is_foreign(folder, self._workers)):
-                await self._sweep(key, replace(folder, is_restored=False), 0.0)
+        return await self._sweep(replace(folder, is_restored=False), 0.0)
 
-    def foreign(self, table: str) -> tuple[str, ...]:
-        folders = (f for f in folders_in(self._view).values() if table.lower() in f.tables)
-        return tuple(folder.path for folder in folders if is_foreign(folder, self._workers))
-
-    def _entries(self) -> list[Entry]:
-        entries = (decode(self._view[key].value, Entry) for key in keys_under(self._view, TABLES))
-        return [entry for entry in entries if f"/{ROOT}/" in entry.source]
-
-    async def _sweep(self, key: str, folder: Folder, seconds: float) -> None:
-        if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
-            raise Unavailable("no worker is up")
-        call, view, revision = random.choice(links).call, self._view, revision_of(self._view, key)
-        if folder.is_restored and _metadata(folder, self._entries()):
-            return
-        files = await call(ListFolder(folder.path, folder.volume), list[str], CALL_SECONDS)
+    async def contents(self, path: str, volume: str) -> Contents:
+        link, view = self._link(), self._view
+        sizes = await link.call(ListFolder(path, volume), dict[str, int], CALL_SECONDS)
         await self._store.mirror.sync()
         if CLOSED in view:  # a restore has yet to load some entries
             raise Unavailable("a restore has not ended")
         stagings = (decode(view[each].value, Staging) for each in keys_under(view, STAGINGS))
         busy = tuple(f"{staging.destination.staging}/" for staging in stagings)
-        metadata, left = _metadata(folder, self._entries()), None
-        if files := [path for path in files if not path.startswith(busy)]:
+        files, owners = [each for each in sizes if not each.startswith(busy)], self.owners(path)
+        added = list(self._added.values()) if files else []
+        metadata = {e.name: e.source for e in added if OWN_METADATA.fullmatch(e.source)}
+        alike, others = dict[str, list[str]](), dict[str, list[str]]()
+        for entry in added:
+            table = await self._entries.load(entry.table, Table)
+            if len(places := np.flatnonzero(np.isin(table.sizes, [*sizes.values()]))):
+                alike[entry.name] = [table.chunks[place].path for place in places]
+            await asyncio.sleep(0)
+        if alike or metadata:
+            order = MatchFiles(path, files, alike, metadata)
+            others = await link.call(order, dict[str, list[str]], CALL_SECONDS)
+        versions = {entry.name: _version(entry) for entry in added if entry.name in others}
+        return Contents(files, owners, others, versions)
+
+    def is_as_kept(self, folder: Folder) -> bool:
+        """Whether the other tables that had files there at its last sweep are as they were."""
+        now = ((self._added.get(key_of(name)), was) for name, was in folder.keepers.items())
+        return all(entry and _version(entry) == was for entry, was in now)
+
+    async def _tend(self, key: str, folder: Folder) -> None:
+        waited = time.monotonic() - self._last[key][1] if key in self._last else inf
+        owners = self.owners(folder.path)
+        try:
+            if owners and folder.origins is None:  # an earlier release recorded it
+                revision, new = self._view[key].revision, owned(folder, owners[0])
+                await self._store.settle(partial(_rewritten, key, revision, new))
+            elif folder.is_restored:
+                if not owners and waited >= AGEING_SECONDS:  # its record ends once it is empty
+                    self._last[key] = "", time.monotonic()
+                    await self._sweep(folder, inf)
+            elif (
+                (folder.due is not None and min(folder.due, AGEING_SECONDS) <= waited)
+                or folder.swept != _metadata(owners)
+                or not self.is_as_kept(folder)
+            ):
+                await self._sweep(folder, self._seconds)
+        except Error as error:
+            log.warning("cannot sweep %s yet: %s", folder.path, error)
+
+    async def _sweep(self, folder: Folder, seconds: float) -> list[str]:
+        revision = revision_of(self._view, key := folder_key(folder.path))
+        found, swept = await self.contents(folder.path, folder.volume), Swept()
+        metadata = _metadata(found.owners)
+        if found.files:
             if folder.is_restored:
-                return
+                return []
             id, (after, ended) = secrets.token_hex(8), self._last.pop(key, ("", inf))
-            elapsed = max(0.0, time.monotonic() - ended)
-            order = SweepFolder(folder.path, files, list(metadata), seconds, id, after, elapsed)
-            left = await call(order, float | None, CALL_SECONDS)  # type: ignore[arg-type]
-            if left:
+            times = seconds, id, after, max(0.0, time.monotonic() - ended)
+            order = SweepFolder(folder.path, found.files, list(metadata), *times, found.others)
+            if (swept := await self._link().call(order, Swept, CALL_SECONDS)).due:
                 self._last[key] = id, time.monotonic()
-        new = replace(folder, swept=metadata, due=left)
+        new = replace(folder, swept=metadata, due=swept.due, keepers=found.versions)
+        is_needed = bool(metadata or swept.due or found.versions)
         with suppress(Unavailable):
-            await self._store.settle(partial(_noted, key, revision, new))
+            await self._store.settle(partial(_rewritten, key, revision, new if is_needed else None))
+        return swept.keepers
+
+    def _link(self) -> Link:
+        if not (links := [each.link for each in self._workers.live.values() if each.is_answering]):
+            raise Unavailable("no worker is up")
+        return random.choice(links)
+
+    def _follow(self, changes: Mapping[str, Record | None]) -> None:
+        for key, record in changes.items():
+            if key.startswith(FOLDERS) and record is None:
+                self._last.pop(key, None)
+            if not key.startswith(TABLES):
+                continue
+            self._added.pop(key, None)
+            for path in old.folders if (old := self._written.pop(key, None)) else ():
+                del self._owners[path][key]
+                if not self._owners[path]:
+                    del self._owners[path]
+            if record and (entry := decode(record.value, Entry)).table:
+                (self._written if entry.folders else self._added)[key] = entry
+                for path in entry.folders:
+                    self._owners[path][key] = entry
 
 
-def _metadata(folder: Folder, entries: Sequence[Entry]) -> tuple[str, ...]:
-    """An operator may have added a table from one of its metadata files."""
-    own = (e for e in entries if folder.path in e.folders or e.source.startswith(folder.path))
-    return tuple(sorted(entry.source for entry in own))
+def _metadata(owners: Iterable[Entry]) -> tuple[str, ...]:
+    return tuple(sorted(entry.source for entry in owners))
 
 
-def _noted(key: str, revision: int, folder: Folder, view: View) -> Change | None:
-    """Unless it has been written since it was listed."""
-    if revision_of(view, key) != revision:
+def _version(entry: Entry) -> str:
+    return f"{entry.lineage} {entry.version}"
+
+
+def _rewritten(key: str, revision: int, folder: Folder | None, view: View) -> Change | None:
+    """Unless it has been written since it was read."""
+    if not revision or revision_of(view, key) != revision:
         return None
-    if folder.swept or folder.due:
+    if folder:
         return Change({key: revision}, {key: encode(folder)})
     return Change({key: revision}, {}, (key,))

@@ -17,8 +17,9 @@ from foresum.coordinator.jobs.copy_to import Unloads, folder_ids
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import CLOSED, require_attempt
 from foresum.coordinator.tables.service import Catalog
-from foresum.coordinator.writes.litter import folder_for, folder_of
+from foresum.coordinator.writes.litter import folder_at, folder_for, folder_of, owned
 from foresum.ledger import Change, View, revision_of
+from foresum.model.catalog.entry import Entry
 from foresum.model.codec import encode
 from foresum.model.errors import Error, Refused, Unavailable
 from foresum.model.messages.api import NO_WAIVER
@@ -30,7 +31,8 @@ from foresum.model.messages.backup_files import (
     SaveFile,
     StageFile,
 )
-from foresum.model.table_files import Snapshot, folder_key
+from foresum.model.table import Table
+from foresum.model.table_files import Snapshot, folder_key, rows_digest
 from foresum.model.unload import AddSnapshot, Destination
 from foresum.wire import WHILE_ALIVE, Handlers, bulk
 
@@ -98,8 +100,19 @@ class RestoredFiles:
             old, revision = await self._entries.require(order.table)
             if old.folders == folders:  # the call has been repeated
                 return
-            screen = await refresher.histories.screen(old.name, source, await refresher.table(old))
+            table = await refresher.table(old)
+            screen = await refresher.histories.screen(old.name, source, table)
             new = replace(old, source=source, folders=folders, surveys=old.surveys + 1, places=None)
             new = await refresher.caught_up(new, screen, NO_WAIVER)
-            if await self._entries.write(new, revision, closure):
+            left = _left(mirror.records, old, table)
+            if await self._entries.write(new, revision, {**closure, **left.expect}, left.put):
                 return
+
+
+def _left(view: View, old: Entry, table: Table) -> Change:
+    """The records of its old folders, by which a purge can tell if they are written later."""
+    put = dict[str, bytes]()
+    for folder in filter(None, (folder_at(view, path) for path in old.folders)):
+        digest = rows_digest(path for path in table.by_path if path.startswith(f"{folder.path}/"))
+        put[folder_key(folder.path)] = encode(replace(owned(folder, old), copied=digest))
+    return Change({key: view[key].revision for key in put}, put)

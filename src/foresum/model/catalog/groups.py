@@ -1,6 +1,8 @@
 """The groups that share the pool, and what was spent. See docs/operations/sharing.md."""
 
+from collections.abc import Iterable
 from typing import Annotated, Any
+from zlib import crc32
 
 from msgspec import Meta, Struct
 
@@ -42,6 +44,14 @@ class Charge(Struct, frozen=True, array_like=True):
     label: str
     jobs: int
     cost: float
+    tables: frozenset[int] | None = None
+    """If it has a label and its jobs are deleted: the `table_digests` of their tables, by which a
+    purge finds it. None if they are many, or 0.6.0 booked it."""
+
+
+def table_digests(marks: Iterable[str]) -> frozenset[int]:
+    """Of names, origins and ids. They are short, so that an hour's charges fit a commit."""
+    return frozenset(crc32(mark.encode()) for mark in marks)
 
 
 class ListGroups(UsersAsk[dict[str, Group]], frozen=True):

@@ -83,6 +83,29 @@ class Removed(Struct, frozen=True):
     pack_bytes: int = 0
 
 
+class Leftover(Struct, frozen=True, omit_defaults=True):
+    """A place where old rows may lie, outside the nodes' own folders. Only proof strikes it off.
+
+    | Kind | It is | Until |
+    | --- | --- | --- |
+    | folder | a written table's folder that the purge must sweep | it is swept |
+    | foreign | such a one that may be another cluster's | it is empty, or proves our own |
+    | unknown | a written table's folder, with rows of unknown origin | it is empty |
+    | stray | a hidden folder of another's COPY, or a former synopsis store | it is empty |
+    | output | that of a COPY which the ledger does not know | it is empty |
+    | place | one of the `outputs`, after a restore | it is searched for the last three |
+    | store | a folder of synopsis stores, after a restore | it is searched for strays |
+    | bucket | an S3 prefix in which the cluster deletes | its old versions are deleted |
+    """
+
+    kind: Literal["folder", "foreign", "unknown", "stray", "output", "place", "store", "bucket"]
+    volume: str = ""
+    tables: tuple[str, ...] = ()
+    """Those that have files there which may hold old rows, so that it must not be deleted."""
+    problem: str = ""
+    """Why it could not be looked at."""
+
+
 class Purge(Struct, frozen=True):
     """A table's latest."""
 
@@ -117,7 +140,7 @@ class Purge(Struct, frozen=True):
     noted: dict[str, float] = {}
     """Of those, by key, the `rank` of the last purge at which each still had the old rows."""
     strays: tuple[str, ...] = ()
-    """As `PurgeInfo.stray_folders`, when it began."""
+    """Only 0.6.0 and earlier wrote this, in place of `leftovers`."""
     aside: tuple[str, ...] = ()
     """Some files of which it has left replicas, as their table ended before it saw them. They stay
     named if another table takes those back, as their originals may have been corrected."""
@@ -133,6 +156,16 @@ class Purge(Struct, frozen=True):
     """If it came from a backup: it knows nothing of a file that has counted since this time."""
     ordinal: float = 0.0
     """Its `rank`. 0.5.0 and earlier had none."""
+    leftovers: dict[str, Leftover] | None = None
+    """By path, with `/.` after a store and `/*` after a bucket. 0.6.0 and earlier recorded none."""
+    undone: float = 0.0
+    """The `rank` of a purge of this name that a restore of an earlier backup has undone."""
+    is_listed: bool = False
+    """Whether the `leftovers` have been listed since it was cleared."""
+    originals: dict[str, tuple[str, ...]] = {}
+    originals_at: str = ""
+    """These two are, by holder, the first few erased files that were last seen at an announced
+    table's source, and that source."""
 
     @property
     def rank(self) -> float:
@@ -161,10 +194,10 @@ class PurgeInfo(Struct, frozen=True):
     unseen_files: tuple[str, ...] = ()
     """The first few files whose originals are missing, so that the table may have old rows of them.
     Put each back, corrected, or give it up. If it lives on as a replica that no table has, purge
-    the name again."""
+    the name again. Also the folders that cannot be looked at, for which `waiting` says why."""
     stray_folders: tuple[str, ...] = ()
-    """The hidden folders of COPYs that a restore has forgotten, and former synopsis stores.
-    Delete each."""
+    """The folders of COPYs and of written tables that may be another cluster's, and former synopsis
+    stores. No table here has a file in them. Delete each."""
     written_results: tuple[str, ...] = ()
     """The first few folders in which earlier COPYs of it still lie. Delete or move each."""
     old_originals: tuple[str, ...] = ()
@@ -205,10 +238,30 @@ class CheckDisk(Struct, frozen=True):
     """Asks a worker why it cannot change its own folder. The reply is empty if it can."""
 
 
-class FindStagings(Struct, frozen=True):
-    """Asks a worker for the paths of all stagings and tables' folders in or at these places."""
+class SearchPlace(Struct, frozen=True):
+    """Asks a worker for the stagings, tables' folders and outputs in or at a place, or else for the
+    synopsis stores there. The reply has a `Found` by path."""
 
-    places: list[str]
+    path: str
+    mounts: frozenset[str] = frozenset()
+    """Those that it has been seen on."""
+    is_store: bool = False
+
+
+class Found(Struct, frozen=True):
+    kind: Literal["unknown", "stray", "output"]
+    volume: str
+    token: str = ""
+    """Of the COPY that wrote it. A table's folder has its `rows_digest` instead."""
+
+
+class DropVersions(Struct, frozen=True):
+    """Asks a worker to delete what a versioned bucket keeps of the cluster's deleted objects."""
+
+    url: str
+    folders: list[str]
+    """Those of tables that are purged. Of any other's, only an empty one loses its versions."""
+    is_store: bool = False
 
 
 class FindOutputs(Struct, frozen=True):

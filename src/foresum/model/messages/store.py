@@ -4,8 +4,6 @@ A `url` is one cluster's folder or prefix in the store. Each call raises `Unavai
 cannot be used from the worker.
 """
 
-from typing import Literal
-
 from msgspec import Struct
 
 
@@ -13,8 +11,12 @@ class ListStore(Struct, frozen=True):
     """Reply: the set of its files' names. A whole piece is named by its id alone."""
 
     url: str
-    if_missing: Literal["fail", "make", "ignore"] = "fail"
-    """A missing folder may be a volume that is not mounted. Or else `make` it, or `ignore` that."""
+
+
+class MakeStore(Struct, frozen=True):
+    """Reply: its volume. No other call makes it, as a missing one may only not be mounted."""
+
+    url: str
 
 
 class Deposit(Struct, frozen=True):

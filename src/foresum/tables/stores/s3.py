@@ -200,6 +200,11 @@ def delete(url: str) -> None:
         _send(Request("DELETE", url.removeprefix(SCHEME)))
 
 
+def send(request: Request) -> Reply:
+    """For a kind of request that another module knows."""
+    return _send(request)
+
+
 def access() -> tuple[str | None, str, Keys]:
     """For a library that makes requests of its own."""
     return _client().access()

@@ -16,21 +16,26 @@ from foresum.model.catalog.purge import (
     CheckDisk,
     CheckVolumes,
     DropDrafts,
+    DropVersions,
     FindOutputs,
-    FindStagings,
     Inventory,
     ReadTokens,
+    SearchPlace,
     TakeInventory,
 )
+from foresum.model.messages.revocations import KeepRevoked
 from foresum.model.pieces import Lease
+from foresum.model.table_files import MatchFiles
 from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
 from foresum.tables.stores.holding import HOLDINGS
-from foresum.unload.finding import find_outputs, find_stagings, read_tokens
+from foresum.unload.finding import drop_versions, find_outputs, read_tokens, search_place
+from foresum.unload.table_folders import match_files
 from foresum.unload.volumes import check_volumes
 from foresum.wire import Handlers
 from foresum.worker.storage import backup_files
 from foresum.worker.storage.pieces import WorkerPieces
+from foresum.worker.storage.revocations import keep_revoked
 
 UNWRITABLE = errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
 """A disk that is only full still deletes."""
@@ -46,13 +51,16 @@ def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
     folder = pieces.store.folder
     return {
         **backup_files.handlers(),
+        KeepRevoked: lambda _, order: asyncio.to_thread(keep_revoked, order, folder),
         TakeInventory: take,
         CheckDisk: lambda _, __: asyncio.to_thread(_why_unwritable, folder),
         DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder),
         FindOutputs: lambda _, order: asyncio.to_thread(find_outputs, order),
         CheckVolumes: lambda _, order: asyncio.to_thread(check_volumes, order),
         ReadTokens: lambda _, order: asyncio.to_thread(read_tokens, order),
-        FindStagings: lambda _, order: asyncio.to_thread(find_stagings, order),
+        SearchPlace: lambda _, order: asyncio.to_thread(search_place, order),
+        DropVersions: lambda _, order: asyncio.to_thread(drop_versions, order),
+        MatchFiles: lambda _, order: asyncio.to_thread(match_files, order),
     }
 
 

@@ -13,13 +13,21 @@ from typing import TypeVar
 from uuid import uuid4
 
 from foresum.model.errors import NotFound, TableError, Unavailable
-from foresum.model.messages.store import AwaitTransfers, Deposit, Discard, ListStore, Withdraw
+from foresum.model.messages.store import (
+    AwaitTransfers,
+    Deposit,
+    Discard,
+    ListStore,
+    MakeStore,
+    Withdraw,
+)
 from foresum.model.synopses.shards import PREFIX
 from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.packfile import PackFile, unfiled
 from foresum.synopses.shards.segments import file as segments
 from foresum.system import DRAFT, sync
 from foresum.tables.stores import s3
+from foresum.unload.volumes import missing_mount, volume_of
 from foresum.wire import Handlers
 
 T = TypeVar("T")
@@ -31,11 +39,13 @@ class _Folder:
     def __init__(self, url: str) -> None:
         self._path = Path(url)
 
-    def names(self, if_missing: str) -> set[str]:
-        if if_missing == "make":
-            self._path.mkdir(parents=True, exist_ok=True)
-        if if_missing == "ignore" and not self._path.exists():
-            return set()
+    def make(self) -> str:
+        if mount := missing_mount(str(self._path)):
+            raise OSError(f"{mount} is not mounted")
+        self._path.mkdir(parents=True, exist_ok=True)
+        return volume_of(str(self._path), [str(self._path.parent)])
+
+    def names(self) -> set[str]:
         return {path.name for path in self._path.iterdir()}
 
     def has(self, id: str) -> bool:
@@ -63,7 +73,11 @@ class _Prefix:
     def __init__(self, url: str) -> None:
         self._url = url
 
-    def names(self, _: str) -> set[str]:
+    def make(self) -> str:
+        self.names()
+        return ""
+
+    def names(self) -> set[str]:
         return {url.removeprefix(f"{self._url}/") for url, _, _ in s3.walk(self._url)}
 
     def has(self, id: str) -> bool:
@@ -100,7 +114,8 @@ def handlers(packs: PackStore) -> Handlers:
         return [id for id in call.ids if not await run(copier, _withdraw, call.url, packs, id)]
 
     return {
-        ListStore: lambda _, call: run(None, lambda place: place.names(call.if_missing), call.url),
+        ListStore: lambda _, call: run(None, lambda place: place.names(), call.url),
+        MakeStore: lambda _, call: run(None, lambda place: place.make(), call.url),
         Deposit: deposit,
         Withdraw: withdraw,
         Discard: lambda _, call: run(None, _discard, call.url, call.names),

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+import foresum
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.excess import Kept, excess
 from foresum.coordinator.jobs.store import Status
@@ -49,3 +50,17 @@ def test_files_stay_for_just_as_long_as_their_connection_needs_them(cluster, db)
         eventually(lambda: open_.isdisjoint(files_in(cluster)))
         assert pg.execute("SELECT sum(x) FROM kept").fetchall() == [(45,)]
     eventually(lambda: temporary.isdisjoint(files_in(cluster)))
+
+
+def test_temporary_tables_count_towards_their_users_quota(tmp_path):
+    make = "CREATE TEMPORARY TABLE {} AS SELECT hash(range) AS h FROM range(80000)"
+    limits = Limits(uploaded_mb_per_user=1)
+    with foresum.LocalCluster(tmp_path, workers=1, planners=1, limits=limits) as up:
+        one, other = (psycopg.connect(up.postgres_url, autocommit=True) for _ in range(2))
+        with one, other:
+            one.execute(make.format("a"))
+            for pg in one, other:
+                with pytest.raises(psycopg.Error, match="uploaded_mb_per_user allows 1"):
+                    pg.execute(make.format("b"))
+            one.execute("DROP TABLE a")
+            one.execute(make.format("b"))

@@ -145,3 +145,23 @@ def test_an_insert_leaves_a_larger_tables_rows_to_the_join_that_needs_them(db, p
         pg.execute("INSERT INTO t VALUES (30002, 0)")
         assert pg.execute(join).fetchall() == [(2,)]
     assert run(db, join) == [(2,)]
+
+
+def test_transactions_that_delete_in_opposite_orders_both_end(cluster, db):
+    def finish(number):
+        pg, table = connections[number], "ut"[number]
+        try:
+            pg.execute(f"DELETE FROM {table} WHERE x = {number}")
+            pg.commit()
+        except psycopg.errors.SerializationFailure:
+            return None
+        return number
+
+    for table in "tu":
+        run(db, f"CREATE TABLE {table} AS FROM range(2) r(x)")
+    with connected(cluster) as first, connected(cluster) as second:
+        connections = first, second
+        for number, table in enumerate("tu"):
+            connections[number].execute(f"DELETE FROM {table} WHERE x = {number}")
+        done = set(at_once(finish, range(2))) - {None}
+    assert done and run(db, "FROM t") == run(db, "FROM u") == [(x,) for x in {0, 1} - done]

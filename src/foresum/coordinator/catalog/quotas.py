@@ -57,6 +57,14 @@ class _Kind(NamedTuple):
         return cls(entry.uploader, key_above(entry.name), entry.is_lookup)
 
 
+class Held(NamedTuple):
+    """Rows that a connection holds."""
+
+    user: str
+    is_lookup: bool
+    size: int
+
+
 def require_owner(caller: Caller, schema: Schema | None) -> None:
     if schema and not (caller.user == schema.owner or caller.manages_all_jobs):
         raise Denied(f"only {schema.owner} may create anything in the schema {schema.name}")
@@ -95,6 +103,14 @@ class Quotas:
         keys = UPLOADS, *(STRIPES if is_whole else own)
         expect = {key: revision_of(self._mirror.records, key) for key in keys}
         return Change(expect, dict.fromkeys([UPLOADS] if is_whole else own, b""))
+
+    def require_bytes(self, rows: Sequence[Held]) -> None:
+        """Of one user's own quotas. No commit is to store these, so they claim nothing."""
+        kinds = ((_Kind(each.user, "", each.is_lookup), 0, each.size) for each in rows)
+        held = self._held([Entry(name="", uploader=rows[0].user)], self.schema)
+        for quota, asked in self._charges(kinds, self.schema).items():
+            if asked and quota.holder != EVERYONE and held[quota] + asked > quota.limit:
+                raise _refusal(quota, held[quota], asked)
 
     @asynccontextmanager
     async def claiming(self, claim: Callable[[], Change], has_lost: bool) -> AsyncIterator[Change]:

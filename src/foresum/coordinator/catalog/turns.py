@@ -13,7 +13,7 @@ being renewed is passed over. Whoever takes one turn within another must keep to
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -105,6 +105,11 @@ class Turns:
             except asyncio.CancelledError:
                 self.release(holder)
                 raise
+
+    def release_unless(self, holder: str, names: Set[str]) -> None:
+        """Two who each kept one turn while they waited for the other's would wait for ever."""
+        if not names <= self._reserved.get(holder, {}).keys():
+            self.release(holder)
 
     def release(self, holder: str) -> None:
         for reservation in self._reserved.pop(holder, {}).values():

@@ -366,6 +366,8 @@ class Submits:
         if not change.is_temporary:
             draft.require_room()
             drafting.require_few([*held.lasting, step])
+        elif step.job:
+            await drafting.require_temporary_room(caller, step)
         return step, await drafting.count(step) if step.job else 0
 
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:

@@ -113,6 +113,12 @@ class Contents:
             return job.edit.rows - rows
         return rows - job.edit.rows if job.edit and job.unloads else rows
 
+    async def size_of(self, job: Job, manifest: Manifest) -> int:
+        """The bytes of its rows."""
+        if job.unloads:
+            return sum(file.size for file in await self.files_of(manifest))
+        return int(manifest.answer.cells.nbytes + sum(page.size for page in manifest.answer.pages))
+
     async def files_of(self, manifest: Manifest) -> list[StagedFile]:
         blobs = self._entries.blobs
         pages = [table_from_bytes(await blobs.get(page.blob)) for page in manifest.answer.pages]
@@ -195,7 +201,7 @@ class Contents:
     async def is_too_large(self, job: Job, manifest: Manifest) -> bool:
         """For a lookup. Only an answer that may be is looked into."""
         had = job.edit.size if job.edit and job.edit.verb == "insert" else 0
-        size = manifest.answer.cells.nbytes + sum(page.size for page in manifest.answer.pages)
+        size = await self.size_of(job, manifest)
         if not (most := self._most_mb << 20) / 4 < had + size <= most:
             return bool(had + size > most)
         try:

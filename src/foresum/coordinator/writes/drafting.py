@@ -10,6 +10,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import AsyncExitStack, ExitStack, suppress
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from foresum.blobs import blob_id, owns_drafts
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import OWNER, Entries
+from foresum.coordinator.catalog.quotas import Held
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.turns import to_edit, to_rewrite
 from foresum.coordinator.jobs import rules
@@ -145,6 +147,7 @@ class Drafting:
             return not writes.was_carried
 
         async with AsyncExitStack() as held:
+            turns.release_unless(writes.holder, rewritten)
             held.enter_context(self._inserts.waiting(writes))
             await held.enter_async_context(turns.of(rewritten, writes.holder, True, is_due))
             names = list(map(to_edit, edited))
@@ -343,6 +346,16 @@ class Drafting:
                 f"a transaction may write to tables of files {MOST_STAGINGS} times at most. "
                 "Put more rows in each INSERT"
             )
+
+    async def require_temporary_room(self, caller: Caller, step: Step) -> None:
+        """The rows of a user's temporary tables here count beside those of their stored ones."""
+        manifest = await self._answer(job := self._job(step), {})
+        size = await self.contents.size_of(job, manifest)
+        kept = Uncommitted((*_held(caller).steps, step)).temporary.values()
+        own = Held(caller.user, not job.unloads, size)
+        others = self.leases.held_beside(job.id, {each.job for each in chain(*kept)})
+        self._catalog.quotas.require_bytes([own, *(x for x in others if x.user == caller.user)])
+        self.leases.weigh(job.id, own)
 
     async def count(self, step: Step) -> int:
         job = self._job(step)

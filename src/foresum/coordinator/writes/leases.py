@@ -9,8 +9,10 @@ No connection outlives its coordinator, so one that starts ends all that it had.
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Container
 from contextlib import suppress
 
+from foresum.coordinator.catalog.quotas import Held
 from foresum.ledger import Change, Mirror, keys_under
 from foresum.ledger.batcher import MOST_KEYS
 from foresum.model.errors import Unavailable
@@ -25,9 +27,21 @@ class Leases:
         self._mirror, self._me = mirror, b""
         self._gateways: dict[str, Link] = {}
         """By job, from before its submit until it is let go."""
+        self._held: dict[str, Held] = {}
+        """By job, the rows of temporary tables."""
 
     def note(self, job: str, gateway: Link) -> None:
         self._gateways[job] = gateway
+
+    def weigh(self, job: str, held: Held) -> None:
+        if job in self._gateways:
+            self._held[job] = held
+
+    def held_beside(self, job: str, kept: Container[str]) -> list[Held]:
+        """Of its own connection's jobs, only those that are `kept` count."""
+        label = job.rpartition("-")[0]
+        others = (id for id in self._held if id in kept or not id.startswith(label))
+        return [self._held[id] for id in others if id != job]
 
     def of(self, job: str) -> Change:
         """For the commit that records it."""
@@ -57,3 +71,4 @@ class Leases:
             held = [] if gateway.closed.done() else jobs
         for job in set(jobs).difference(held):
             del self._gateways[job]
+            self._held.pop(job, None)

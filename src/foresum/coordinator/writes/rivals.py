@@ -54,6 +54,7 @@ class Rivals:
             return False
         is_outgrowing = job.edit.verb == "insert" and table.is_lookup
         names = [to_rewrite(table.name)] if is_outgrowing or job.edit.verb == "delete" else []
+        self.release(job.id)
         await self._reserve(job.id, *names, *[to_edit(table.name)] * is_outgrowing)
         return await self.rerun(job, epoch)
 

@@ -204,7 +204,7 @@ class StatementRunner:
         if change.verb != "drop":
             before.require_room()
         session, is_outdated = self._plain.seeing(before.held), False
-        async with self._renewing(change.names), self._outcomes.stoppable():
+        async with self._renewing(change.dated), self._outcomes.stoppable():
             written, request, meant = await self._translated(change, tokens, arguments)
             since, warnings = await self._dates_of(change), tuple(meant.warnings)
             asked, step, rows = Step(change, kinds=tuple(meant.kinds.items())), None, 0
@@ -221,7 +221,7 @@ class StatementRunner:
                 ask = TryStep(session.caller, replace(asked, job=made.job))
                 step, rows = await patiently(lambda: session.front.ask(ask))
                 warnings = (*made.warnings, *warnings)
-                is_outdated = not await self._holds(written, meant, change.kind)
+                is_outdated = not await self._holds(written, meant, _makes(change))
         if is_outdated:  # its rows have not been stored
             if tries >= TRANSLATIONS:
                 raise SqlError("40001", CHANGING)
@@ -285,7 +285,7 @@ class StatementRunner:
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
         asked = await self._request(tokens, params)
-        request, meant = await self._meant(asked, makes=change.kind)
+        request, meant = await self._meant(asked, makes=_makes(change))
         return asked, replace(request, stop_when_ready=False), meant
 
     async def _with_casts(self, tokens: list[Token]) -> list[Token]:
@@ -302,7 +302,7 @@ class StatementRunner:
 
     async def _dates_of(self, change: Change) -> dict[str, int]:
         known = self._transaction.writes.since
-        names = [name.lower() for name in change.names]
+        names = [name.lower() for name in change.dated]
         if self._transaction.is_block and not known.keys() >= {*names}:
             now = await patiently(self._revision)
             return {name: known.get(name, now) for name in names}
@@ -532,6 +532,10 @@ def _cast(insert: Statement, types: Mapping[str, str]) -> list[Token]:
     assert insert.change
     listed = list(writing.listed_types(insert.change, types).values())
     return statements(insert.spelled(writing.with_casts(insert.query, listed)))[0]
+
+
+def _makes(change: Change) -> str:
+    return change.verb if change.is_edit else change.kind
 
 
 def _tag_of(step: Step, tokens: list[Token], rows: int) -> str:

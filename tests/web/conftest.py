@@ -18,7 +18,8 @@ def browser():
 def page(browser):
     """A test fails if the page throws, or breaks its content security policy."""
     yield browser
-    browser.execute_script("try { sessionStorage.removeItem('draft') } catch {}")
+    for key in "draft", "unsettled":
+        browser.execute_script("try { sessionStorage.removeItem(arguments[0]) } catch {}", key)
     browser.get("about:blank")
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 

@@ -208,7 +208,7 @@ def test_a_run_that_was_never_confirmed_says_so_for_good_and_keeps_its_id(page, 
     page.execute_script("const now = Date.now; Date.now = () => now() + 3600e3")
     page.expect("#mistake", "has not confirmed")
     coordinator.failing, coordinator.replies["/v1/tables"] = set(), [table()]
-    page.expect("#tables summary", "1 rows")
+    page.expect("#tables summary", "1 row ")
     assert "has not confirmed" in page.texts("#mistake")[0]
     tries = len(coordinator.submits)
     page.until(lambda: page.execute_script("run.click(); return run.disabled"))  # no double click

@@ -7,7 +7,7 @@ const HUNG_MS = 10_000;
 const RETRY_MS = 500;
 const SUBMIT_MS = 60_000; // a statement must not be carried out long after it was asked for
 const UNREACHABLE = { error: "Unavailable", message: "The coordinator cannot be reached." };
-const MAY_WRITE = /(create|drop)\b/i;
+const MAY_WRITE = /(create|drop|insert|delete|truncate|alter)\b/i;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -56,7 +56,14 @@ export async function getWhenUp(path, signal, onWait, parse) {
 
 export const post = (path) => get(path, { method: "POST" }, String);
 
-let unsettled = null; // the last submit, unless its job is known
+/** The last submit, unless its job is known. It outlasts a reload, as the editor's text does. */
+const unsettled = () => JSON.parse(sessionStorage.getItem("unsettled"));
+const keep = (submitted) => sessionStorage.setItem("unsettled", JSON.stringify(submitted));
+
+function newId() {
+  const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
+  return bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("");
+}
 
 /**
  * Starts a job, trying again through an outage and calling `onWait` with each reason. A lost reply
@@ -64,20 +71,20 @@ let unsettled = null; // the last submit, unless its job is known
  * with its `snapshot`, of up to `limit` rows.
  */
 export async function submit(body, limit, onWait) {
-  if (unsettled?.body !== body) {
-    const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
-    unsettled = { body, id: bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("") };
-  }
-  const headers = {};
+  const { id, headers } = unsettled()?.body === body ? unsettled() : { id: newId(), headers: {} };
   for (const began = Date.now(); Date.now() - began < SUBMIT_MS; await pause(RETRY_MS)) {
     try {
       if (MAY_WRITE.test(body)) headers["Foresum-Since"] ??= await get("revision", {}, String);
-      const path = `jobs/${unsettled.id}?snapshot=true&limit=${limit}`;
+      keep({ body, id, headers });
+      const path = `jobs/${id}?snapshot=true&limit=${limit}`;
       const job = await get(path, { method: "PUT", body, headers }, parseJob);
-      unsettled = null;
+      keep(null);
       return job;
     } catch (error) {
-      if (!isOutage(error)) throw error;
+      if (!isOutage(error)) {
+        keep({ body, id, headers: {} }); // to run it again is to go ahead at a new revision
+        throw error;
+      }
       onWait(error);
     }
   }

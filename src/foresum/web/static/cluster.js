@@ -102,12 +102,13 @@ function tableItem(table) {
   const toggle = (event) => load(event).catch(report);
   const state = opened.has(table.name) ? { toggle, open: "" } : { toggle };
   const kind =
-    table.source === null ? ["uploaded"] : [plural(table.chunks, "chunk"), SAMPLES[table.samples]];
+    table.source === null ? ["lookup"] : [plural(table.chunks, "chunk"), SAMPLES[table.samples]];
+  const rows = table.rows === 1 ? "1 row" : `${compact(table.rows ?? 0)} rows`;
   const summary = html(
     "summary",
     {},
     visible(table.name),
-    table.view ? quiet("view") : quiet(`${compact(table.rows)} rows`, ...kind),
+    table.view ? quiet("view") : quiet(rows, ...kind),
   );
   const warnings = table.warnings.map((warning) => quiet(warning));
   return html(

@@ -14,7 +14,12 @@ export const credits = (cost) => `${digits(cost, 2)} credits`;
 export const seconds = (time) =>
   time < 1 ? `${digits(time * 1000, 3)} ms` : `${digits(time, 3)} s`;
 
-export const isPlan = ({ sql }) => /^(\s|--.*\n|\/\*[^*]*\*\/)*explain\b/i.test(sql);
+const WRITES = ["create", "drop", "insert", "delete", "truncate", "alter", "copy"];
+
+export const verbOf = ({ sql }) =>
+  /^(?:[\s;]|--.*|\/\*(?:[^*]|\*(?!\/))*\*\/)*(\w*)/.exec(sql)[1].toLowerCase();
+export const isPlan = (request) => verbOf(request) === "explain";
+export const isWrite = (request) => WRITES.includes(verbOf(request));
 
 /** Characters that would hide or reorder text are spelt out. */
 export const visible = (text) =>

@@ -6,7 +6,7 @@
 import { follow, get, getFile, getWhenUp, pause, post } from "./api.js";
 import { MOST_POINTS, drawChart, needsAllRows } from "./chart.js";
 import { $, html, report, reporting, say } from "./dom.js";
-import { count, plural } from "./format.js";
+import { count, isWrite, plural } from "./format.js";
 import { showMap } from "./map.js";
 import { BLOCK, PAGE, Pages } from "./pages.js";
 import { drawPlot } from "./plot.js";
@@ -129,6 +129,7 @@ export class OpenJob {
     if (from === 1) this.#tables = null; // they may be older than its version
     if (this.#pinned) this.#draw();
     else this.#showNewest();
+    if (isWrite(this.job.request)) return;
     this.#fetchSkipped(from, snapshot.version).catch(() => {}); // the plot can do without them
   }
 
@@ -202,7 +203,7 @@ export class OpenJob {
       value: this.#pinned ?? newest,
       disabled: newest < 2,
     });
-    say($("version-name"), `Snapshot ${this.#shown?.version ?? 0} of ${newest}`);
+    say($("version-name"), newest ? `Snapshot ${this.#shown?.version ?? 0} of ${newest}` : "");
     const history = [...this.#history.values()].sort((a, b) => a.version - b.version);
     const ready = history.find((snapshot) => snapshot.ready);
     showVerdict(this.job, this.#shown, ready, this.#isBroken);

@@ -1,19 +1,20 @@
 // What is said around an answer: its grade, what that means, and what the job is waiting on.
 
 import { $, html, list, say } from "./dom.js";
-import { count, credits, digits, isPlan, percent, plural, seconds, visible } from "./format.js";
+import { count, credits, digits, percent, plural, seconds, visible } from "./format.js";
+import { isPlan, isWrite, verbOf } from "./format.js";
 
 const GRADES = { estimate: "Estimate", ready: "Ready", exact: "Exact" };
+const EDITS = { insert: "inserted", delete: "deleted", truncate: "deleted" };
 const GOING_ON = "Going on to the exact answer.";
 
 /** `snapshot` is the one in the table, and `ready` the first ready one. Either may be missing. */
 export function showVerdict({ request, progress, now }, snapshot, ready, isBroken) {
   const isRunning = progress.state === "running";
-  $("answer").dataset.grade = $("grade").dataset.grade = snapshot?.grade ?? "none";
-  const grade = snapshot && isPlan(request) ? "Plan" : GRADES[snapshot?.grade];
-  const beginning = progress.awaits === "turn" ? "In line" : "Starting";
-  say($("grade"), grade ?? (isRunning ? beginning : "No answer"));
-  say($("meaning"), snapshot ? meaning(request, snapshot) : "");
+  const [colour, grade, words] = (isWrite(request) ? ofWrite : ofQuery)(request, progress, snapshot);
+  $("answer").dataset.grade = $("grade").dataset.grade = colour;
+  say($("grade"), isRunning && !snapshot && progress.awaits === "turn" ? "In line" : grade);
+  say($("meaning"), words);
   const waiting = outlook(progress, snapshot, isRunning && now?.behind);
   say($("waiting"), isBroken ? "The connection broke. Resuming…" : waiting);
   const spent = !(isRunning || snapshot) && progress.cost ? credits(progress.cost) : "";
@@ -44,6 +45,25 @@ export function showVerdict({ request, progress, now }, snapshot, ready, isBroke
   say($("facts"), facts.filter(Boolean).join(" · "));
 }
 
+/** Like the next, it gives the colour, the grade and what that means. */
+function ofQuery(request, { state }, snapshot) {
+  if (!snapshot) return ["none", state === "running" ? "Starting" : "No answer", ""];
+  const grade = isPlan(request) ? "Plan" : GRADES[snapshot.grade];
+  return [snapshot.grade, grade, meaning(request, snapshot)];
+}
+
+/** A write takes effect only when it is exact, whatever its early rows look like. */
+function ofWrite(request, { state }, snapshot) {
+  const colour = snapshot && !snapshot.exact ? "estimate" : (snapshot?.grade ?? "none");
+  if (state === "exact" || snapshot?.exact) {
+    const [edit, rows] = [EDITS[verbOf(request)], snapshot?.columns[0]?.values[0]];
+    const words = edit && rows >= 0 ? `${plural(rows, "row")} ${edit}.` : "It has taken effect.";
+    return [colour, "Done", words];
+  }
+  if (state === "running") return [colour, "Writing", "It has not taken effect yet."];
+  return state === "deleted" ? [colour, "Unknown", ""] : [colour, "Not done", "Nothing was written."];
+}
+
 function clock({ elapsed, left, cost, is_late }) {
   const about = is_late
     ? "taking longer than expected"
@@ -69,7 +89,8 @@ export function showFreshness(job, snapshot, tables) {
   say($("stale"), [...warnings].map(visible).join("\n"));
   const isCounted = ({ version }) => version === snapshot.table_version;
   const isBehind = own?.length && snapshot.table_version && !own.some(isCounted);
-  const changed = [...(isBehind ? ["The table"] : []), ...(job.changed ?? []).map(visible)];
+  const others = [...(isBehind ? ["The table"] : []), ...(job.changed ?? []).map(visible)];
+  const changed = isWrite(job.request) ? [] : others; // to run one again would repeat it
   const notes = [
     snapshot?.moves > snapshot?.rehomed &&
       "It started again on its table's new version, so its earlier bounds are void.",

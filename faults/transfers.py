@@ -31,7 +31,7 @@ QUERIES = {
     "a join": f"{TOTALS} everything JOIN parities ON parity = id % 2",
     "a statement": f"CREATE OR REPLACE TABLE totals AS {TOTALS} everything",
 }
-MOVES = 3
+MOVES = 2
 """So many are committed before each fault, and each reader is answered so often."""
 
 

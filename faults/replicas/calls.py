@@ -1,7 +1,6 @@
 """Steps in which calls announce, remove and set aside files, and bytes or links fail meanwhile."""
 
 import mmap
-import shutil
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -106,9 +105,8 @@ class CallsModel(UnwatchedModel):
         self.settle()
         ((new := home.folder / "new") / "incoming").mkdir(parents=True)
         (new / "merged.parquet").write_bytes(bytes_of(value := next(self._numbers)))
-        old = place_of(home, top).rename(home.folder / "old")
+        place_of(home, top).rename(home.folder / f"old{value}")
         new.rename(place_of(home, top))
-        shutil.rmtree(old)
         self.files[f"{top}/merged.parquet"] = value
         del self.files[part]
         self._operator.doubts.add(part)

@@ -2,13 +2,14 @@
 
 import mmap
 import os
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
 import numpy as np
 import pytest
 
+import foresum
 from faults.inject import paused
 from foresum.tables.replicas import ID
 from tests.repair import rig
@@ -104,13 +105,19 @@ def test_an_original_that_is_missing_for_a_moment_is_not_taken_for_damaged(pool)
     assert f"{pool.name}/day/a.parquet on worker-0 is damaged" not in log.read_text()
 
 
-@pytest.mark.parametrize("act", ["chmod", "copy"])
+@pytest.mark.parametrize("act", ["chmod", "copy", "rename"])
 def test_no_act_but_a_write_makes_its_bytes_count(pool, mapped, act):
     table = pool.add(copies=2)
     pool.heal()
     mapped[MIDDLE] ^= 8
     if act == "chmod":
         pool.path(0).chmod(0o600)
+    elif act == "rename":
+        pool.path(0).rename(pool.path(0, "b.parquet"))
+        table.refresh()
+        assert "a.parquet may have been deleted" in pool.stale_total()[1]
+        assert any(sound_replicas(pool))
+        return
     else:
         other = min({1, 2, 3}.difference(pool.keepers()))
         pool.path(other).parent.mkdir(parents=True)
@@ -138,3 +145,14 @@ def test_a_failed_read_has_it_replaced_and_the_verdict_outlasts_a_coordinator(po
     pool.cluster.nodes[0].start()
     pool.cluster.wait()
     assert pool.total() == int(VALUES.sum()) and sound_replicas(pool) == [True, True]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="there, any new change time is a rewrite")
+def test_on_shared_storage_a_chmod_does_not_make_its_bytes_count(pool, mapped):
+    table = pool.db.add_table(pool.name, str(pool.path(0).resolve()), samples=False)
+    mapped[MIDDLE] ^= 8
+    pool.path(0).chmod(0o600)
+    with suppress(foresum.TableError):
+        table.refresh()
+        total, why = pool.stale_total()
+        assert why or total == int(VALUES.sum())

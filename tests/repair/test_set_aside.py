@@ -1,6 +1,7 @@
 """A file that is set aside keeps its copies, and its record lasts as a counted file's would."""
 
 import shutil
+from functools import partial
 
 import pytest
 
@@ -77,3 +78,18 @@ def test_on_shared_storage_it_outlasts_an_unmount(pool, tmp_path):
     shutil.rmtree(logs / "two")
     table.refresh()
     assert answer(pool) == (1, 0)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_it_stays_aside_in_a_table_that_replaces_its_own(pool, is_shared):
+    pool.put([0], x=[1])
+    pool.put([0], "b.parquet", x=[10])
+    source = str(pool.path(0, "")) if is_shared else f"workers:{pool.name}"
+    add = partial(pool.db.add_table, pool.name, source, samples=False, replace=True)
+    add().refresh(set_aside="**/b.parquet")
+    table = add(seed=7)
+    assert answer(pool) == (1, 1)
+    table.refresh()
+    assert answer(pool) == (1, 1)
+    add(accept="**/b.parquet")
+    assert answer(pool) == (11, 0)

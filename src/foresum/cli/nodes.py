@@ -131,7 +131,7 @@ def up(command: tuple[str, ...], **options: Any) -> None:
     from foresum.cluster import LocalCluster
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with LocalCluster(**options) as local, suppress(KeyboardInterrupt):
+    with LocalCluster(**options) as local:
         if command:
             try:
                 sys.exit(subprocess.call(command, env=os.environ | {"FORESUM_URL": local.url}))
@@ -143,8 +143,9 @@ def up(command: tuple[str, ...], **options: Any) -> None:
         click.echo(
             f"{len(local.nodes)} nodes are up in {local.folder}. Ctrl-C stops them.", err=True
         )
-        while True:
-            signal.pause()
+        with suppress(KeyboardInterrupt):
+            while True:
+                signal.pause()
 
 
 @cluster.command()
@@ -169,10 +170,13 @@ def drain(address: Address, workers: tuple[str, ...]) -> None:
     db = address.connect()
     for name in workers:
         db.drain(name)
-    told, heard = 0, time.monotonic()
+    told, heard, running = 0, time.monotonic(), set[str]()
     while True:
         pool = db.pool()
         ends = {name: pool.drains.get(name, DrainInfo("unknown")) for name in workers}
+        running.update(name for name, end in ends.items() if end.state == "running")
+        for name in {worker.name for worker in pool.workers}.intersection(ends) - running:
+            ends[name] = DrainInfo("unknown")  # a lagging coordinator tells of an earlier drain
         states = {end.state for end in ends.values()}
         if "running" in states:
             heard = time.monotonic()

@@ -178,15 +178,24 @@ class FindWitnessed(Struct, frozen=True):
     """By path."""
     away: list[str] = []
     """Those whose disks have been out of its sight."""
-    in_place: list[str] = []
-    """Those that still have their inodes and sizes, so that they may not have been written."""
+    in_place: dict[str, str] = {}
+    """Those whose inodes and sizes are still there, so that they may not have been written. Each
+    has the path at which that is."""
+
+
+class Recall(Struct, frozen=True):
+    """Asks a worker which of these files it has had, and no longer has. The reply is a list."""
+
+    sizes: dict[str, int]
+    """By path."""
 
 
 class ForgetWitnessed(Struct, frozen=True):
     """Tells a worker that these files have outlived its copies, so it has not seen them end."""
 
     stamps: dict[str, int]
-    """By path."""
+    sizes: dict[str, int] = {}
+    """Both by path."""
 
 
 class BeginsWith(Struct, frozen=True):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.model.catalog.entry import Entry, SourceState
-from foresum.model.errors import NotFound
+from foresum.model.errors import Unavailable
 from foresum.model.table import Table
 from foresum.tables.replicas import with_chunks
 
@@ -41,7 +41,7 @@ async def record(
     while True:
         entry, _ = await entries.require(first.name)
         if (entry.lineage, entry.follow) != (first.lineage, first.follow):
-            raise NotFound(f"{first.name} has been replaced or converted")
+            raise Unavailable(f"{first.name} has been replaced or converted")
         if entry.survey != first.survey:
             newest = State(await refresher.table(entry), await refresher.places(entry))
             state, is_whole = await asyncio.to_thread(played_onto, newest, base, ours, changed)

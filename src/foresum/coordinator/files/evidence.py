@@ -35,8 +35,9 @@ from foresum.model.messages.api import NO_WAIVER, Waiver
 from foresum.model.table import POOL, Chunk, Table
 from foresum.tables import SHARED, Findings, Listed
 from foresum.tables.erased import Identify, Screen, matching
-from foresum.tables.replicas import BeginsWith, FindWitnessed, copying_seconds
+from foresum.tables.replicas import BeginsWith, FindWitnessed, Recall, copying_seconds
 from foresum.tables.sources.listing import as_listed, matches
+from foresum.tables.stores.storage import is_conclusive
 
 Copy = tuple[str, str]
 """A holder and a path."""
@@ -61,6 +62,9 @@ class Terms:
     """Paths that are to end, as if the waiver removed them."""
     findings: dict[bytes, Findings] | None = None
     """If given, it keeps what inspections find, by worker and order, for another try."""
+
+    is_restored: bool = False
+    """Whether the ledger came from a backup, so that `ended` may lack some files."""
 
     @property
     def applied_screen(self) -> Screen:
@@ -93,6 +97,8 @@ class Evidence:
     """Those of them that a purge has erased, as far as they were read."""
     untraced: set[Copy] = field(default_factory=set)
     """Those whose tombstones, if they had any, were let go while their workers were away."""
+    _recalled: set[Copy] = field(default_factory=set)
+    """Those that have no tombstone, though another worker has had them and lacks them."""
     _hashes: dict[Copy, Chunk] = field(default_factory=dict)
     _ended: dict[str, list[Tombstone]] = field(default_factory=dict)
 
@@ -116,6 +122,7 @@ class Evidence:
             self._ended = await asyncio.to_thread(tombstones.at, self.terms.ended, keys)
             await self._ask_witnesses()
             await self._find_continued()
+            await self._recall()
             await self._read_suspects()
 
     def of(self, path: str) -> tuple[Record, Facts]:
@@ -135,6 +142,7 @@ class Evidence:
             marks = self._marks_of(holder, file)
             is_marked = any(mark.is_at(path) or (now and mark.is_of(now)) for mark in marks)
             is_known = stones or is_marked or (now and was_struck(self.places, file))
+            is_known = is_known or (holder, path) in self._recalled
             if not is_known and self._is_untraced(holder, path):
                 self.untraced.add((holder, path))
             if is_known or (holder, path) in self.untraced:
@@ -161,6 +169,11 @@ class Evidence:
             hidden=self.hidden.get(path, {}),
             elsewhere=self.elsewhere,
         )
+
+    @property
+    def recalled(self) -> list[Chunk]:
+        """The files that are to have tombstones, as workers have stood in for those."""
+        return [self._hashes[copy] for copy in self._recalled if copy in self._hashes]
 
     def is_former(self, holder: str, file: Listed) -> bool:
         """Whether it is an original that was struck off, and is back just as it was."""
@@ -271,7 +284,8 @@ class Evidence:
         A worker or a disk that is back with none of its files may just have been cleared.
         """
         stamps, records = defaultdict[str, dict[str, int]](dict), self.places.given_up
-        in_place = defaultdict[str, list[str]](list)
+        in_place = defaultdict[str, dict[str, str]](dict)
+        inodes = {(holder, file.inode, file.size): file.path for holder, file in self._copies()}
         cleared = {h: files for h, files in self.former.items() if not self._has_any(h, files)}
         lost = self.places.lost, self.checked.lost, cleared
         for holder, old in self._vanished():
@@ -282,8 +296,9 @@ class Evidence:
                 and not is_known
             ):
                 stamps[holder][old.path] = old.stamp
-                if new and old.inode and (old.inode, old.size) == (new.inode, new.size):
-                    in_place[holder].append(old.path)
+                now = inodes.get((holder, old.inode, old.size)) if old.inode else None
+                if now and (now == old.path or self._can_prove_rename(old.path, now)):
+                    in_place[holder][old.path] = now
         away = {
             holder: list(files) for holder, files in self.former.items() if records[holder].is_disk
         }
@@ -295,6 +310,25 @@ class Evidence:
         for holder, paths in zip(stamps, replies, strict=True):
             for path in paths:
                 self._end(holder, path)
+
+    def _can_prove_rename(self, old: str, new: str) -> bool:
+        """Whether `_find_continued` can, and there are replicas that a wrong guess would cost."""
+        chunk = self.table.by_path[old]
+        is_hashed = chunk.content or is_conclusive(chunk.path, chunk.size)
+        return bool(chunk.replicas and is_hashed) and new not in self._ended
+
+    async def _recall(self) -> None:
+        """Of the new files that workers bring as they return."""
+        known = self.table.by_path, self._ended
+        copies = [
+            (holder, file)
+            for holder, file in (self._copies() if self.terms.is_restored else ())
+            if self._has_been_away(holder) and not any(file.path in each for each in known)
+        ]
+        if order := copies and Recall({file.path: file.size for _, file in copies}):
+            asks = [(order, [name], CALL_SECONDS) for name in self.workers.live]
+            gone = set[str]().union(*await ask_each(self.workers, asks, list[str]))
+            self._recalled = {(holder, file.path) for holder, file in copies if file.path in gone}
 
     async def _find_continued(self) -> None:
         """A file that has only grown, or been renamed, needs no witness: all its bytes are there.
@@ -348,7 +382,7 @@ class Evidence:
         if file.path in self.table.by_path:
             return not self.is_former(holder, file)
         is_marked = bool(self._marks_of(holder, file)) or was_struck(self.places, file)
-        return is_marked or file.path in self._ended
+        return is_marked or file.path in self._ended or (holder, file.path) in self._recalled
 
     def _is_untraced(self, holder: str, path: str) -> bool:
         bookmarks, stones = self._ended.get(bookmark_of(holder), ()), self._ended.get(path, ())

@@ -110,7 +110,10 @@ class Outcome:
                 for holder, file in as_listed(old).items():
                     if fates.get(holder) == "deleted":
                         stamps[holder][path] = file.stamp
-        return {holder: ForgetWitnessed(own) for holder, own in stamps.items()}
+        return {
+            holder: ForgetWitnessed(own, {path: self._counted[path].size for path in own})
+            for holder, own in stamps.items()
+        }
 
     def partly_deleted(self, after: Table) -> dict[int, str]:
         """The chunks that go on, though a user may have deleted the original on that holder."""
@@ -172,6 +175,9 @@ class Outcome:
             if not has_same_bytes(old, new) if new else verdict.state in ("ended", "given up"):
                 found[path] = old, verdict.state == "ended" or bool(verdict.witnesses)
         return found
+
+    def recalled(self, after: Table) -> list[Chunk]:
+        return [file for file in self._evidence.recalled if file.path not in after.by_path]
 
     def _with_aside(self, places: SourceState, after: Table) -> SourceState:
         evidence, stamps = self._evidence, defaultdict[str, dict[str, int]](dict)

@@ -97,7 +97,7 @@ class Surveyed(NamedTuple):
     retired: Mapping[str, Reason] = {}
     """The replicas that no table named, and whose files have ended."""
     released: Collection[Chunk] = ()
-    """The files that were set aside, and are gone."""
+    """The files that have ended, though the table did not count them."""
 
     @property
     def problem(self) -> str | None:
@@ -105,19 +105,25 @@ class Surveyed(NamedTuple):
 
 
 async def survey(
-    looker: Looker, name: str, source: str, reader: ReaderOptions, terms: Terms
+    looker: Looker,
+    name: str,
+    source: str,
+    reader: ReaderOptions,
+    terms: Terms,
+    aside: SourceState = SourceState(),  # noqa: B008
 ) -> Surveyed:
     """A table's first version. Raises `Unavailable` if a needed worker is lost.
 
-    On the workers' own disks it may have no files, as replicas may yet be taken back.
+    On the workers' own disks it may have no files, as replicas may yet be taken back. `aside`
+    has what stays set aside of an earlier table.
     """
-    looks = await looker.look_thoroughly(source, SourceState())
+    looks = await looker.look_thoroughly(source, aside)
     seen, workers = looks.seen, looker.workers
     for reply in seen.values():
         if reply.is_disputed:
             raise TableError(f"{reply.doubt}. Every worker must see all of {source}")
     table = replace(NO_TABLE, name=name, reader=reader)
-    outcome = await _judge(Evidence(workers, table, SourceState(), looks, terms))
+    outcome = await _judge(Evidence(workers, table, aside, looks, terms))
     listings = await asyncio.to_thread(outcome.listings, table)
     left_out, is_overtaken = outcome.told_refused()[0], False
     if any(listings.values()) or _declared(seen):
@@ -193,7 +199,7 @@ async def resurvey(
         is_overtaken=found.is_overtaken,
         witnesses=outcome.witnesses,
         retired={chunk.piece: "deleted" for chunk, has_ended in released if has_ended},
-        released=[chunk for chunk, _ in released],
+        released=[chunk for chunk, _ in released] + outcome.recalled(table),
     )
     is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen) or places.lost)
     confined = digest(surveyed.problem or "") if is_confined else 0

@@ -44,6 +44,7 @@ from foresum.coordinator.files.retired_replicas import Retirements, retirements
 from foresum.coordinator.files.shared_replicas import borrow
 from foresum.coordinator.files.source_state import expected, renumbered
 from foresum.coordinator.files.worker_calls import process_of
+from foresum.coordinator.restoring import RESTORED
 from foresum.model.catalog.entry import Entry, SourceState, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.messages.api import NO_WAIVER, Waiver
@@ -53,6 +54,7 @@ from foresum.tables import ON_WORKERS, amending, duplicates, replicas
 from foresum.tables.erased import Screen
 from foresum.tables.parquet import proving
 from foresum.tables.replicas import Label, Reason
+from foresum.tables.sources.listing import matches
 from foresum.tables.stores import s3
 
 MOST_WARNINGS = 10
@@ -180,7 +182,11 @@ class Refresher:
     ) -> Terms:
         """With the tombstones of these names."""
         ended = await self._retired.ended(*(names if entry.source.startswith(ON_WORKERS) else ()))
-        return Terms(screen, ended, waiver, entry.retention, proves=not entry.samples)
+        terms = Terms(screen, ended, waiver, entry.retention, proves=not entry.samples)
+        is_restored = entry.source.startswith(ON_WORKERS) and await self._entries.ledger.get(
+            RESTORED
+        )
+        return dataclasses.replace(terms, is_restored=bool(is_restored))
 
     async def _first_terms(self, blank: Entry, screen: Screen, waiver: Waiver) -> Terms:
         """A file that has ended has done so for every table that may come to cover it, unless the
@@ -304,7 +310,8 @@ class Refresher:
 
     async def first_version(self, blank: Entry, screen: Screen, waiver: Waiver) -> Entry:
         terms, recorded = await self._first_terms(blank, screen, waiver), {}
-        found = await reconcile.survey(self.looker, blank.name, blank.source, blank.reader, terms)
+        facts = blank.name, blank.source, blank.reader, terms
+        found = await reconcile.survey(self.looker, *facts, await self._still_aside(blank, waiver))
         if blank.source.startswith(ON_WORKERS):
             recorded = await borrow(self._workers, self._entries, blank.source, found.table)
             old, _ = await self._entries.read(blank.name)
@@ -316,6 +323,22 @@ class Refresher:
         found = found._replace(table=await self._as_wanted_before(blank, found.table))
         entry = await self._uncommitted(replace(blank, edition=READER_EDITION), found)
         return await self.caught_up(entry, screen, waiver) if found.is_overtaken else entry
+
+    async def _still_aside(self, blank: Entry, waiver: Waiver) -> SourceState:
+        """What the table that this replaces has set aside."""
+        old, _ = await self._entries.read(blank.name)
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old and old.aside[0]:
+                return set_aside.inherited(
+                    await self.places(old),
+                    lambda path: (
+                        not matches(path, waiver.accept)
+                        and (
+                            old.source == blank.source or orphan_replicas.covers(blank.source, path)
+                        )
+                    ),
+                )
+        return SourceState()
 
     async def ends_before(self, old: Entry | None, new: Entry) -> dict[str, bytes]:
         """To write with a first version: what has ended under other names, or since a drop."""
@@ -418,7 +441,8 @@ class Refresher:
     async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
         places = await self._entries.store(found.places)
         entry = await self.with_table(entry, found.table, may_defer=bool(entry.folders))
-        return replace(entry, places=places, refresh_problem=found.problem)
+        aside = set_aside.told(found.places)
+        return replace(entry, places=places, refresh_problem=found.problem, aside=aside)
 
     async def _resurvey(self, entry: Entry, terms: Terms) -> Surveyed:
         """It lists again if a file changed after its listing, and then reads only what is left."""

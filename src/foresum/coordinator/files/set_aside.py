@@ -6,7 +6,7 @@ keeps its replicas. `lifecycle` says when either record ends.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -53,6 +53,16 @@ async def as_waived(
         if not any(matches(path, waiver.set_aside) for own in aside.values() for path in own):
             raise Unmatched(f"{waiver.set_aside} matches no file of {table.name}")
     return replace(places, aside={h: own for h, own in aside.items() if own}, pending=pending)
+
+
+def inherited(places: SourceState, stays: Callable[[str], bool]) -> SourceState:
+    """For a table that replaces this one. It cannot tell why a copy is missing."""
+    aside = {h: {p: at for p, at in own.items() if stays(p)} for h, own in places.aside.items()}
+    return SourceState(
+        aside={holder: stamps for holder, stamps in aside.items() if stamps},
+        aside_missed={holder: sorted(stamps) for holder, stamps in aside.items() if stamps},
+        aside_files={path: chunk for path, chunk in places.aside_files.items() if stays(path)},
+    )
 
 
 def missing(places: SourceState, seen: Mapping[str, Seen]) -> dict[str, set[str]]:

@@ -261,8 +261,8 @@ class FileRepair:
                     later.update(file.chunk.piece for file in found.short if file.may_wait(pool))
                 is_copying = not is_idle or await self._can_copy(found.short, pool)
                 is_recorded &= await self._record(entry, found, pool, is_copying)
-            except NotFound:
-                pass  # it has just been dropped, or is damaged
+            except NotFound:  # it is damaged, or that version has just gone
+                is_recorded &= any(entry.survey == now.survey for now in self._tables())
             except Exception as error:  # one table must not stop the others' repair
                 is_bug = not isinstance(error, Error)
                 log.warning("cannot repair the files of %s: %s", entry.name, error, exc_info=is_bug)

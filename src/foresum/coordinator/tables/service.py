@@ -174,7 +174,8 @@ class Catalog:
             rival = old.survey if old and old.source == blank.source else None
             began, before = time.monotonic(), await self._replaced(old, blank.source)
             last = purge.began if (purge := await histories.last_purge(name)) else 0.0
-            if is_first := entry is blank or last != purged:
+            has_new_aside = old is not None and rival != surveyed_after and old.aside != entry.aside
+            if is_first := entry is blank or last != purged or has_new_aside:
                 await self._muster(blank.source, asked.forget_absent)
             tell()
             screen = await histories.screen(name, blank.source, before)

@@ -44,7 +44,7 @@ from foresum.tables import (
 from foresum.tables.erased import Identify, identify_all
 from foresum.tables.inspection import holdable
 from foresum.tables.lakes.deletes import ReadDeletes, read_deletes
-from foresum.tables.replicas import BeginsWith, FindWitnessed, ForgetWitnessed, Trace
+from foresum.tables.replicas import BeginsWith, FindWitnessed, ForgetWitnessed, Recall, Trace
 from foresum.tables.sources.finding import FindFiles, find_files
 from foresum.tables.sources.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.sources.scrubbing import Scrub, scrub
@@ -138,6 +138,7 @@ def handlers(host: WorkerHost) -> Handlers:
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         FindWitnessed: lambda _, order: asyncio.to_thread(witness.find, order),
         ForgetWitnessed: lambda _, order: asyncio.to_thread(witness.forget, order),
+        Recall: lambda _, order: asyncio.to_thread(witness.recollection.find, order.sizes),
         BeginsWith: lambda _, order: asyncio.to_thread(begins_with, order, host.data),
         Trace: lambda _, order: asyncio.to_thread(witness.trace, order),
         Identify: lambda _, order: read("", order, _call, identify_all),

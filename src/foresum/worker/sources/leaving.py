@@ -34,14 +34,21 @@ log = logging.getLogger(__name__)
 class Departure:
     def __init__(self, host: WorkerHost) -> None:
         self._host, self._turn = host, asyncio.Lock()
-        self.problem = ""
-        """What it would leave behind if it stopped now."""
+        self._problem = ""
+        """What its latest proof lacks."""
+        self._awaits_last_proof = False
         self._adds: dict[tuple[Link, str], str] = {}
         """The sources of the tables that are being added. No proof takes those in."""
         self._told, self._synopses_until = 0, 0.0
         self._first_add = inf
         self._heard = self._progressed = self._fewest = inf
         """When a coordinator last answered, when fewer files were last left, and how many."""
+
+    @property
+    def problem(self) -> str:
+        """What it would leave behind if it stopped now."""
+        later = "any files that have come since its first proof" * self._awaits_last_proof
+        return self._problem or later
 
     def note(self, link: Link, news: Adding) -> None:
         self._told += 1
@@ -58,7 +65,7 @@ class Departure:
             with suppress(TimeoutError):
                 left = self._synopses_until - time.monotonic()
                 await asyncio.wait_for(hand_over(self._host, seconds), max(left, ASK_SECONDS))
-            if is_last and not (self._turn.locked() or self.problem):
+            if is_last and not (self._turn.locked() or self._problem):
                 await self.prove(seconds)  # files may have come since its proof ended
 
         self._synopses_until = self._synopses_until or time.monotonic() + STALLED_SECONDS
@@ -71,18 +78,19 @@ class Departure:
             held = [str(f) for f in folders if has_files(f, through_links=True)]
             if held:
                 unproved = f"the files in {' and '.join(held)}, as no coordinator vouched for them"
-                self.problem = self.problem or unproved
+                self._problem = self._problem or unproved
             while True:
                 while held and (sources := self._being_added()):
-                    self.problem = f"any files of {sources[0]}, as a table is being added there"
+                    self._problem = f"any files of {sources[0]}, as a table is being added there"
                     if self._is_tired_of_adds():
                         return
                     await asyncio.sleep(RETRY_SECONDS)
                 told = self._told
                 await self._ask(seconds, bool(held), is_last)
+                self._awaits_last_proof = bool(held) and not is_last
                 if not held or told == self._told:
                     return
-                self.problem = self.problem or "any files of a table that has just been added"
+                self._problem = self._problem or "any files of a table that has just been added"
                 if self._is_tired_of_adds():
                     return
 
@@ -90,14 +98,14 @@ class Departure:
         """For the ledger. Whoever asked for the drain takes it for failed unless it is there."""
         deadline = time.monotonic() + COORDINATOR_SECONDS
         while time.monotonic() < deadline:
-            told, news = self._told, DrainEnded(self._host.name, self.problem)
+            told, news = self._told, DrainEnded(self._host.name, self._problem)
             try:
                 await self._host.ask_coordinator(news, type(None), seconds)
             except Error:
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
-            if told != self._told and not self.problem:
-                self.problem = "any files of a table that has just been added"
+            if told != self._told and not self._problem:
+                self._problem = "any files of a table that has just been added"
             else:
                 return
 
@@ -119,10 +127,10 @@ class Departure:
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
             if reply.is_final:
-                self.problem, self._heard = reply.left, inf
+                self._problem, self._heard = reply.left, inf
                 self._progressed = self._fewest = inf
                 return
-            self.problem, self._heard = reply.left or self.problem, time.monotonic()
+            self._problem, self._heard = reply.left or self._problem, time.monotonic()
             if 0 < reply.count < self._fewest:
                 self._progressed, self._fewest = self._heard, reply.count
                 log.info("its drain waits for %d files: %s", reply.count, reply.left)

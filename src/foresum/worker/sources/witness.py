@@ -35,6 +35,7 @@ from foresum.tables.sources.mounts import (
     with_parents,
 )
 from foresum.tables.stores import storage
+from foresum.worker.sources.recollection import Recollection
 
 FILE, MARK_BYTES, PIECE_BYTES = "witnessed", 8, 1 << 18
 MOST_MARKS = 1 << 17
@@ -46,6 +47,7 @@ class Witness:
         self._name, self._data, self._path = name, data, own / FILE
         self._device, self._boot, self._lock = own.stat().st_dev, _boot(), threading.Lock()
         self._listed = FIFOCache[bytes, None](MOST_MARKS)
+        self.recollection = Recollection(data, own)
         self._lasting, stored = FIFOCache[bytes, None](MOST_MARKS), b""
         with suppress(OSError):
             stored = self._path.read_bytes()
@@ -56,6 +58,7 @@ class Witness:
     def note(self, files: Iterable[Listed]) -> None:
         """These have been listed, or are just about to leave the listing."""
         place_of, new = cache(self._place_of), []
+        self.recollection.note(files := list(files))
         with self._lock:
             for file in files:
                 is_known = (mark := _mark(file.path, file.stamp)) in self._listed
@@ -88,11 +91,13 @@ class Witness:
                 places += islice(filter(os.path.exists, above), 1)
             return not all(_is_older(place, stamp) for place in places)
 
-        unwritten = {p for p in order.in_place if _is_unwritten(self._data / p, order.stamps[p])}
+        places = order.in_place.items()
+        unwritten = {p for p, now in places if _is_unwritten(self._data / now, order.stamps[p])}
         stamps = ((path, at) for path, at in order.stamps.items() if path not in unwritten)
         return [path for path, at in stamps if has_listed(path, at) and has_changed(path, at)]
 
     def forget(self, order: ForgetWitnessed) -> None:
+        self.recollection.forget(order.sizes)
         place_of = cache(self._place_of)
         with self._lock:
             for path, stamp in order.stamps.items():
@@ -177,7 +182,7 @@ def _is_older(path: Path, stamp: int) -> bool:
 
 
 def _is_unwritten(path: Path, stamp: int) -> bool:
-    """Since it had that change time. A `chmod` or a link makes no rewrite of bytes that rotted."""
+    """Since it had that change time. No `chmod`, link or rename rewrites bytes that rotted."""
     with suppress(OSError):
         return path.stat().st_mtime_ns <= stamp
     return False

@@ -1,0 +1,38 @@
+"""A restored ledger lacks the tombstones of the files that came and went since its backup."""
+
+import shutil
+
+import pytest
+
+import foresum
+from foresum.cluster import operate
+from tests.repair import rig
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def test_a_worker_that_saw_one_go_keeps_its_leftover_out(tmp_path):
+    with rig.quick_cluster(tmp_path, workers=2) as cluster:
+        pool, coordinator = rig.Pool(cluster, foresum.connect(cluster.url)), cluster.nodes[0]
+        pool.put([0, 1], "old.parquet", x=[100])
+        table = pool.add(copies=1, max_age=600)
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+        pool.put([0, 1], "part.parquet", x=[1])
+        table.refresh()
+        pool.lose(1, with_disk=False)
+        pool.put([0], "merged.parquet", x=[1, 10])
+        pool.path(0, "part.parquet").unlink()
+        pool.put([1], "new.parquet", x=[1000])
+        coordinator.kill()
+        pool.workers[0].kill()
+        shutil.rmtree(coordinator.folder)
+        coordinator.start()
+        pool.start_all()
+        pool.db = foresum.connect(cluster.url)
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        for _ in range(2):
+            with pytest.raises(foresum.TableError, match=r"part\.parquet on worker-1 had left"):
+                pool.db.table(pool.name).refresh()
+        pool.path(1, "part.parquet").unlink()
+        eventually(lambda: pool.total() == 1111)

@@ -25,11 +25,15 @@ pages = ((b"%d" % number).ljust(PAGE) for number in count())
 
 @pytest.fixture
 def disks(monkeypatch):
-    """Set `disks[folder]` to the pages that a store's disk has room for, its own included."""
+    """Set `disks[folder]` to the pages that a store's disk has room for, its own included.
+
+    `disks["others"]` are those that other programs take on each, besides.
+    """
 
     def usage(folder):
         used = sum(file.stat().st_size for file in folder.iterdir() if file.suffix != ".part")
-        return SimpleNamespace(free=RESERVE + rooms.get(folder.parent, 1000) * PAGE - used)
+        total = RESERVE + rooms.get(folder.parent, 1000) * PAGE
+        return SimpleNamespace(free=total - used, total=total + rooms.get("others", 0) * PAGE)
 
     rooms = {}
     monkeypatch.setattr(shutil, "disk_usage", usage)
@@ -63,7 +67,7 @@ def test_its_job_ends_failed_by_itself(play, may_fail, meddle, disks, tmp_path):
     [([4, 4, 4], QueryError), ([0, 4, 4], QueryError), ([0, 4, 99], Unavailable)],
 )
 async def test_it_fails_its_job_if_no_majority_can_hold_it(three, disks, tmp_path, rooms, error):  # noqa: F811
-    disks.update({tmp_path / str(n): room for n, room in enumerate(rooms)})
+    disks.update({tmp_path / str(n): room for n, room in enumerate(rooms)}, others=1)
     with pytest.raises(error, match="has filled a coordinator's disk"):
         await store(three[0], ["job"] * 20)
 
@@ -73,12 +77,18 @@ async def test_one_small_disk_fails_nothing(three, disks, tmp_path):  # noqa: F8
     await store(three[0], ["job"] * 20)
 
 
-@pytest.mark.parametrize("stored", [0, 3])
-async def test_disks_that_something_else_has_filled_are_waited_for(three, disks, tmp_path, stored):  # noqa: F811
+@pytest.mark.parametrize(("stored", "room"), [(0, 0), (3, 0), (0, 4)])
+async def test_disks_that_something_else_has_filled_are_waited_for(
+    three,  # noqa: F811
+    disks,
+    tmp_path,
+    stored,
+    room,
+):
     await store(three[0], ["job"] * stored)
-    disks.update({tmp_path / str(n): 0 for n in range(3)})
+    disks.update({tmp_path / str(n): room for n in range(3)}, others=1000 - room)
     with pytest.raises(Unavailable, match="256 MB is free"):
-        await store(three[0], ["job"])
+        await store(three[0], ["job"] * (room + 1))
     disks.clear()
     await store(three[0], ["job"])
 

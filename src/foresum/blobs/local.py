@@ -22,8 +22,9 @@ from foresum.system import sync
 
 FORMAT = "v1"
 SMALL = 256 << 10
-RESERVE = 256 << 20
-"""Large blobs leave this much of the disk free, so that the ledger can still delete them."""
+RESERVE, FLOOR, VITAL_FLOOR = 256 << 20, 128 << 20, 16 << 20
+"""What a large blob, a small one and a vital one leave free, so that the ledger can still delete
+them. etcd takes room for its log 64 MB at a time."""
 ID = re.compile(r"[\w-]{1,80}\.[0-9a-f]{64}", re.ASCII)
 log = logging.getLogger(__name__)
 
@@ -73,7 +74,7 @@ class LocalBlobStore(BlobReader):
         for torn in self._folder.glob("*.part"):
             torn.unlink()
         self.vital: set[str] = set()
-        """Those that the coordinator cannot start without. They may use the reserve."""
+        """Those that the coordinator cannot start without. Each is on another's disk already."""
         self._condemned: set[str] = set()
         self._verdict = threading.Lock()
 
@@ -93,16 +94,23 @@ class LocalBlobStore(BlobReader):
     def lacks(self, ids: Iterable[str]) -> list[str]:
         return [id for id in ids if id in self.damaged or not self._path(id).exists()]
 
-    def room(self) -> int:
-        """The bytes that large blobs may yet take."""
-        return shutil.disk_usage(self._folder).free - RESERVE
+    def free(self) -> int:
+        return shutil.disk_usage(self._folder).free
+
+    def capacity(self) -> int:
+        """The bytes that large blobs could take, if nothing else were on the disk."""
+        return shutil.disk_usage(self._folder).total - RESERVE
 
     def write(self, id: str, data: bytes | memoryview) -> None:
         """Returns once the blob would survive a power cut."""
         path = self._path(id)
-        is_optional = len(data) > SMALL and id not in self.vital
-        if is_optional and len(data) > self.room():
-            raise OSError(errno.ENOSPC, f"under {RESERVE >> 20} MB is free", str(self._folder))
+        left = VITAL_FLOOR if id in self.vital else RESERVE if len(data) > SMALL else FLOOR
+        if self.free() - len(data) < left:
+            if self.sound([id]):  # it is only to be spared
+                with suppress(NotFound):
+                    self.spare(id)
+                    return sync(self._folder)
+            raise OSError(errno.ENOSPC, f"under {left >> 20} MB is free", str(self._folder))
         descriptor, part = tempfile.mkstemp(".part", dir=self._folder)
         try:
             with os.fdopen(descriptor, "wb") as file:
@@ -116,7 +124,7 @@ class LocalBlobStore(BlobReader):
         except OSError:
             Path(part).unlink(missing_ok=True)
             raise
-        sync(self._folder)
+        return sync(self._folder)
 
     def read_some(self, ids: list[str], enough: int) -> dict[str, bytes]:
         """Those that are here, until they come to `enough` bytes. `NotFound` if none is."""

@@ -2,7 +2,7 @@
 
 A disk that something else has filled is a machine's fault, and is waited out. But pages stay for as
 long as their job runs, so jobs that wait for the room that they have taken would wait for ever. If
-the answers being stored hold most of the room that there was, the largest of them fails.
+the answers being stored hold most of the disk, the largest of them fails.
 """
 
 import errno
@@ -25,20 +25,20 @@ class PageWriter:
 
     def __init__(self, local: LocalBlobStore) -> None:
         self._local, self._lock = local, threading.Lock()
-        self._jobs: LRUCache[str, tuple[int, float]] = LRUCache(JOBS)
-        """The most room that each has found here, and when it last brought a page."""
+        self._jobs: LRUCache[str, float] = LRUCache(JOBS)
+        """When each last brought a page."""
 
     def write(self, id: str, data: bytes | memoryview) -> None:
         """Raises `QueryError` if its job's answer is too large for this disk."""
-        job, room, now = owner_of(id), self._local.room(), time.monotonic()
+        job, now = owner_of(id), time.monotonic()
         with self._lock:
-            room = max(room, self._jobs.get(job, (0, now))[0])
-            self._jobs[job] = room, now
+            self._jobs[job] = now
         try:
             self._local.write(id, data)
         except OSError as error:
             held = self._held(now - STORING_SECONDS) if error.errno == errno.ENOSPC else Counter()
-            if held and held[job] == max(held.values()) and 2 * held.total() >= room:
+            is_largest = held and held[job] == max(held.values())
+            if is_largest and 2 * held.total() >= self._local.capacity():
                 raise QueryError(
                     f"the answer has filled a coordinator's disk, with {held[job] >> 20} MB so "
                     "far. Ask for fewer rows or columns, or give the coordinators more room"
@@ -48,7 +48,7 @@ class PageWriter:
     def _held(self, since: float) -> Counter[str]:
         """By job that is storing. Small blobs may use the reserve, and so take nobody's room."""
         with self._lock:
-            storing = {job for job, (_, last) in list(self._jobs.items()) if last >= since}
+            storing = {job for job, last in list(self._jobs.items()) if last >= since}
         held = Counter[str]()
         for id, size in self._local.sizes().items():
             if size > SMALL and (job := owner_of(id)) in storing:

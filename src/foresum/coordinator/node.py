@@ -54,6 +54,7 @@ from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.replicas.repair import FileRepair
 from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
+from foresum.coordinator.room import Room
 from foresum.coordinator.service.dispatch import Door
 from foresum.coordinator.service.jobs import JobAnswers
 from foresum.coordinator.service.metrics import Metrics
@@ -150,6 +151,9 @@ class Coordinator:
         self._admission = Admission(
             config, self.store, self.ownership.owned_jobs, self._scan_seconds
         )
+        self._room = Room(self.blobs.local.free, self.detector, len(members))
+        self._admission.require_disk = self.catalog.quotas.require_disk = self._room.require
+        self.retention.free = self._room.free
         self.jobs = Jobs(
             config.limits,
             self.store,
@@ -253,6 +257,7 @@ class Coordinator:
                 parts.create_task(self.planners.run())
                 parts.create_task(self.workers.run())
                 parts.create_task(self._cells.run())
+                parts.create_task(self._room.run())
                 if self._etcd:
                     parts.create_task(self._etcd.run(is_orderly=True))
                     await self._etcd.recovered.wait()

@@ -27,6 +27,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.audit.archive import SEALED, Segment
@@ -115,6 +116,8 @@ class Retention:
         """When this process saw some of the ledger's revisions."""
         self._forgot_at = float("-inf")
         self._sweeping = asyncio.Lock()
+        self.free: Callable[[], float] = lambda: inf
+        """The bytes that are left on a majority of the disks."""
         store.mirror.listeners.append(self._follow)
 
     async def run(self) -> None:
@@ -236,10 +239,11 @@ class Retention:
         if CLOSED in self._view or not self._is_leader():
             return
         sizes = await asyncio.to_thread(self._blobs.local.sizes)
+        free = self.free() + sum(map(sizes.__getitem__, self._garbage(set(sizes))))
         kept = Kept(
             self._view.copy(), self._store.jobs.copy(), self._by_key.copy(), self._parts.copy()
         )
-        ids = await asyncio.to_thread(excess, kept, sizes, self._limits, horizon)
+        ids = await asyncio.to_thread(excess, kept, sizes, self._limits, horizon, free)
         for batch in _batches(ids):
             await self._store.settle(partial(rules.for_each, rule=rules.delete, names=batch))
             for id in batch:

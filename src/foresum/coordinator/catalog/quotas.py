@@ -77,6 +77,8 @@ class Quotas:
         self.limits, self._mirror, self._turns = limits, mirror, turns
         self._tables: dict[str, tuple[_Kind, int]] = {}
         self._counts, self._sizes = Counter[_Kind](), Counter[_Kind]()
+        self.require_disk: Callable[[], None] = lambda: None
+        """Raises while the coordinators have no room for more."""
         self._follow(mirror.records)
         mirror.listeners.append(self._follow)
 
@@ -93,6 +95,8 @@ class Quotas:
         """
         freed, asked = (self._charges(_each(entries), schemas) for entries in (gone, new))
         held, growths = self._held(new, schemas), asked - freed
+        if self._quota(EVERYONE, "uploaded_mb") in growths:
+            self.require_disk()
         for quota, growth in growths.items():
             if (total := held[quota] + growth) > quota.limit:
                 raise _refusal(quota, held[quota] - freed[quota], asked[quota])

@@ -196,6 +196,8 @@ class Admission:
         self._burst: set[str] = set()
         """The users let in since the first queue was last short, up to its share of a burst."""
         self._share = 1 / max(1, len(config.coordinators))
+        self.require_disk: Callable[[], None] = lambda: None
+        """Raises while the coordinators have no room for new work."""
         store.listeners.append(self._follow)
 
     @property

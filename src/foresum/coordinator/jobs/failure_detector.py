@@ -18,8 +18,8 @@ the rest (see `ledger.pace`). One that a majority has named for a while is *slow
 leadership of etcd, clients go elsewhere, and it may lose its jobs. It still votes and answers.
 
 It can also be cut off from some workers. Each beat counts its writer's, and one that has long had
-fewer than another leaves that one the repairs, and any job that waits for a file's holder. A beat
-names them too whenever they have changed, so that none passes for absent which another reaches.
+fewer than another leaves that one the repairs. A beat names them too whenever they have changed, so
+that none passes for absent which another reaches, and for `handovers`.
 """
 
 import asyncio
@@ -34,6 +34,7 @@ from statistics import median
 from msgspec import Struct
 from msgspec.structs import replace
 
+from foresum.coordinator.jobs.handovers import Handovers
 from foresum.coordinator.pool.workers import Workers
 from foresum.ledger import Ledger, Mirror, Pace, Record
 from foresum.ledger.pace import Vitals, ailing
@@ -70,6 +71,8 @@ class Beat(Struct, frozen=True):
     lag: float = 0.0
     """By how many seconds its event loop has lately been late."""
     workers: int = 0
+    free: int | None = None
+    """The bytes that are left on its disk."""
 
 
 class Verdicts:
@@ -180,7 +183,9 @@ class FailureDetector:
         self.verdicts = Verdicts(me.name, self._names)
         tls = node_context(config.certificates, server=False)
         self._peers = {m.name: Channel(m.address, tls) for m in config.coordinators if m != me}
-        self._own_beat = -inf
+        self._own_beat, self.handovers = -inf, Handovers()
+        self.free: int | None = None
+        """On this coordinator's disk, for its next beat."""
         self._mirror, self._reach = mirror, dict[str, tuple[int, frozenset[str]]]()
         mirror.listeners.append(self._follow)
         workers.reached_by_others = self._reached_by_others
@@ -194,6 +199,11 @@ class FailureDetector:
 
     def _reached_by_others(self) -> list[frozenset[str]]:
         return [self._reached_by(name) for name in self.verdicts.fit if name != self._me]
+
+    def free_bytes(self) -> list[int]:
+        """On this coordinator's disk and on the other fit ones', as far as that is known."""
+        others = (beat.free for name, beat in self.verdicts.beats.items() if name != self._me)
+        return [free for free in (self.free, *others) if free is not None]
 
     @property
     def fit(self) -> list[str]:
@@ -234,7 +244,7 @@ class FailureDetector:
         while self._peers:
             due = time.monotonic() + BEAT_SECONDS
             beat = Beat(await self._reaches_majority() and has_planner(), self._workers.any_answer)
-            beat = replace(beat, workers=len(self._workers.live))
+            beat = replace(beat, workers=len(self._workers.live), free=self.free)
             if pace := self._pace:
                 slow = frozenset(pace.slow(self.verdicts.ailing))
                 beat = replace(beat, slow=slow, vitals=pace.vitals, lag=median(lags))
@@ -271,6 +281,9 @@ class FailureDetector:
                 self.verdicts.hear(name, decode(record.value, Beat))
                 if name == self._me:
                     self._own_beat = time.monotonic()
+                else:
+                    lacked = self._workers.live.keys() - self._reached_by(name)
+                    self.handovers.note(name, lacked, time.monotonic())
                 before, self.slow = self.slow, self.verdicts.slow
                 self.relieved = self.slow and self.slow & self.verdicts.ailing
                 for each in self.slow - before:

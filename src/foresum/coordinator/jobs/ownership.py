@@ -407,8 +407,8 @@ class Ownership:
         is_orphan = verdicts.unfit_for(owner) >= allowed or owner in self._detector.relieved
         has_room = len(self._adopting) < ADOPTIONS
         if not is_orphan and status.progress.awaits == "holder":
-            quick = [name for name in verdicts.with_more_workers(owner) if name in quick]
-            is_orphan = bool(quick)
+            is_able = has_room and self._me in quick
+            return is_able and self._detector.handovers.takes(status.job.id, owner)
         return is_orphan and has_room and rules.heir(status.job.id, quick) == self._me
 
     def _begin_adoption(self, status: Status) -> None:
@@ -429,7 +429,7 @@ class Ownership:
     async def _adopt(self, owned: OwnedJob, before: Progress) -> None:
         id, epoch = owned.job.id, owned.epoch
         is_setback = not (self.moves and self.moves.is_following(id, before.epoch))
-        is_setback &= before.awaits != "turn"
+        is_setback &= before.awaits not in ("turn", "holder", "worker")  # it was doing nothing
         if before.owner == self._me:  # if one job ends planners, part it from the innocent ones
             await asyncio.sleep(random.uniform(0, patience(before) - FAILOVER_SECONDS))
         try:

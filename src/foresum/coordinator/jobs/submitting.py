@@ -585,7 +585,7 @@ class Submits:
         if earlier := self._ownership.owned_jobs.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
-        self._admit(id, user)
+        self._admit(id, user, needs_disk=submission.change is None or bool(submission.makes))
         job = self._groups.bind(job, caller)
         leader = self._reuse.leader(job) if leader and may_reuse else None
         if leader:
@@ -767,8 +767,10 @@ class Submits:
             return await self._checked(entries, with_rows)
         return entries
 
-    def _admit(self, id: str, user: str) -> None:
+    def _admit(self, id: str, user: str, needs_disk: bool = False) -> None:
         """Submits that race on other coordinators are not counted."""
+        if needs_disk:
+            self._admission.require_disk()
         running, owned_jobs = self._store.running, self._ownership.owned_jobs
         most, most_each = self._limits.running_jobs, self._limits.running_jobs_per_user
         if len(running) + len(owned_jobs) < min(HEAVY_ROOM * most, most_each):

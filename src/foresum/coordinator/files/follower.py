@@ -150,6 +150,13 @@ class Follower:
     def _begin(self) -> None:
         """For a subclass's own state."""
 
+    def succeed(self, other: "Follower") -> None:
+        """A purge gives a table a new lineage. Its absent holders are as well checked as before."""
+        old, new, live = other.entry, self.entry, self._looker.workers.live
+        is_same = (old.name, old.source, old.added) == (new.name, new.source, new.added)
+        if is_same and old.added and old.surveys <= new.surveys and not old.is_announced:
+            self._as_of |= {h: at for h, at in other._as_of.items() if h and h not in live}
+
     def stop(self) -> None:
         """Nobody may wait any longer for its rounds, which have been cancelled."""
         self.tried = inf

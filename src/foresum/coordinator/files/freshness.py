@@ -404,6 +404,8 @@ class Following:
         if follower is None:
             kind = AnnouncedFollower if entry.is_announced else Follower
             follower = kind(entry, self._leads(entry), *self._parts)
+            for other in self._followers.values():
+                follower.succeed(other)
             self._followers[entry.lineage] = follower
             self._tasks[entry.lineage] = self._background.start(self._follow(follower))
         return follower

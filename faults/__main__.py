@@ -38,6 +38,7 @@ from faults.freshness import check_fresh
 from faults.grants import Granter
 from faults.inject import Scene
 from faults.lakes import LAKES, Editor
+from faults.lines import Queuer
 from faults.load import Load
 from faults.others import chosen_queries, other_clients
 from faults.purges import Purger
@@ -128,6 +129,7 @@ def watch(
 @click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
 @click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
 @click.option("--grants", is_flag=True, help="Keep granting and revoking a table, and tokens.")
+@click.option("--lines", is_flag=True, help="Keep a group's line full, and rename tables.")
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
@@ -154,6 +156,7 @@ def run(
     joins: bool,
     statements: bool,
     grants: bool,
+    lines: bool,
     purges: bool,
     lakes: bool,
     copies: bool,
@@ -209,6 +212,7 @@ def run(
         clients = {name: client for each in definers for name, client in each.clients().items()}
         clients |= {"the canceller": load.cancel_some} if statements else {}
         clients |= {"the granter": Granter(cluster, record).keep_granting} if grants else {}
+        clients |= {"the queuer": Queuer(cluster, record).keep_queuing} if lines else {}
         clients |= {"the purger": Purger(cluster, record).keep_purging} if purges else {}
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
         for mode in LAKES if lakes else ():

@@ -56,9 +56,9 @@ def count_chunks(_engine, table=None):
 
 async def expiry(ledger, blobs, version, count):
     ended = encode(Progress("only", state="exact", ended=1.0))
-    for first in range(0, count, 100):
+    for first in range(0, count, 50):
         put = {}
-        for id in map(str, range(first, first + 100)):
+        for id in map(str, range(first, first + 50)):
             job = Job(id, "ann", 0.0, Request("SELECT count(*) FROM t"), version, None)
             put |= {rules.JOB + id: encode(job), rules.PROGRESS + id: ended}
         await ledger.commit({}, put)

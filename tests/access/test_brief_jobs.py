@@ -1,14 +1,19 @@
 """A submit's reply may have the job's answer, through any interface, and is checked as a read."""
 
+import os
+
 import pytest
 
 import foresum
+from foresum.coordinator.jobs.turns import QUEUES_ALL
 
 BRIEF = "SELECT count(*) AS n FROM events WHERE ts < '1970-01-01' AND user_id <> {}"
 
 
 def answered(ask):
     """On a busy machine a job may outlast its hold."""
+    if QUEUES_ALL in os.environ:
+        pytest.skip("a job that waits in line is never answered with its submit")
     return next(filter(None, map(ask, range(50))))
 
 

@@ -13,6 +13,7 @@ from foresum.coordinator.access.rules import Access
 from foresum.coordinator.audit.archive import Copied
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.ended_tables import EndedTables
+from foresum.coordinator.purging.made import remaining
 from foresum.coordinator.upgrade.records import upgrade_records
 from foresum.coordinator.writes import sources
 from foresum.coordinator.writes.draft import Draft
@@ -26,6 +27,7 @@ from foresum.model.catalog.entry import (
     grants_key,
     key_of,
 )
+from foresum.model.catalog.purge import Purge, Removed, origin_key, purge_key
 from foresum.model.codec import encode
 from foresum.model.config import Limits
 from foresum.model.errors import JobStopped, NotFound
@@ -294,3 +296,11 @@ def test_a_revoked_temporary_table_hides_only_itself_from_the_catalog(secured, u
         ann.revoke(name, "bob")
         listed = pg.execute("SELECT table_name FROM information_schema.tables").fetchall()
     assert ("events",) in listed and ("own",) not in listed
+
+
+def test_a_table_that_an_earlier_release_made_under_a_former_name_stays_named():
+    made = Entry(name="mine", kinds=(), origins={origin_key("people"): 0.0})
+    later = Purge("mine", "root", 2.0, Removed(), frozenset(), frozenset())
+    records = {key_of("mine"): made, former_key("persons"): ["people"], purge_key("mine"): later}
+    purge = replace(later, table="persons", began=1.0, made=("mine",))
+    assert "mine" in remaining(view_of(records), purge)

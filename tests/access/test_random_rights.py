@@ -252,7 +252,9 @@ def upgrade(cluster):
             job = decode(records[key].value, Job)
             guards = {name: aged(guard) for name, guard in job.guards.items()}
             put[key] = replace(job, guards=guards, edition=3)
-        await ledger.commit({}, {key: encode(value) for key, value in put.items()}, [TOMBSTONES])
+        await ledger.commit({}, {}, [TOMBSTONES])
+        for key, value in put.items():
+            await ledger.commit({}, {key: encode(value)})
         await ledger.close()
 
     (node := cluster.nodes[0]).kill()

@@ -7,6 +7,7 @@ is lost, the later job is adopted, and a planner carries it on from the last sna
 """
 
 import time
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -58,12 +59,8 @@ class Reuse:
 
     def leader(self, job: Job) -> str | None:
         """The job whose results this one may take."""
-        if not job.request.reuse or (asked := question(job)) is None:
-            return None
-        if id := self._unlisted.pop(job.request.sql, None):
-            self._list(id)
         first: dict[str, str] = {}
-        for id in self._askers.get(asked, ()):
+        for id in self._alike(job):
             other, progress = self._store.jobs[id]
             is_over = progress.state != "running"
             if not _is_held_back(progress) and (is_over or self._may_follow(job, other)):
@@ -71,6 +68,15 @@ class Reuse:
             if "exact" in first:
                 break
         return next((first[state] for state in PREFERENCE if state in first), None)
+
+    def may_start(self, is_due: Callable[[str], bool], id: str) -> bool:
+        """Of queued jobs that come due together, the one that can lead the others goes first."""
+        if not is_due(id):
+            return False
+        job = self._store.jobs[id].job
+        alike = (self._store.jobs[other] for other in self._alike(job))
+        queued = (other for other, progress in alike if progress.awaits == "turn")
+        return not any(is_due(other.id) and self._may_follow(job, other) for other in queued)
 
     def is_answered(self, leader: str) -> bool:
         return self._store.jobs[leader].progress.state == "exact"
@@ -108,6 +114,13 @@ class Reuse:
                 else:
                     break
         return None
+
+    def _alike(self, job: Job) -> Iterable[str]:
+        if not job.request.reuse or (asked := question(job)) is None:
+            return ()
+        if id := self._unlisted.pop(job.request.sql, None):
+            self._list(id)
+        return self._askers.get(asked, ())
 
     def _may_follow(self, job: Job, running: Job) -> bool:
         """Not one that workers serve more slowly. Nor a later one, which may be following it."""

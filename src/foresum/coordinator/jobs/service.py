@@ -77,7 +77,7 @@ class Jobs:
         self.resolver = Resolver(catalog, blobs, ownership.planners, store, self.drafting)
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
         self.governor = Governor(limits, store)
-        ownership.is_due = self.governor.turns.is_due
+        ownership.is_due = partial(reuse.may_start, self.governor.turns.is_due)
         self._submits = Submits(limits, store, *parts, self.governor)
         self._ownership = ownership
         self._pages: dict[str, PageCount] = {}

@@ -10,7 +10,7 @@ from urllib.parse import unquote
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access.identity import Identity, id_key
+from foresum.coordinator.access.identity import Identity, id_key, ids_among
 from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
 from foresum.ledger import Change, View, keys_under
 from foresum.model.catalog.entry import TABLES, Entry
@@ -124,9 +124,10 @@ def _has_old_rows(
     entry: Entry, purge: Purge, identity: Identity, suspects: Set[str] = frozenset()
 ) -> bool:
     name, origins, rank = entry.name.lower(), entry.origins or {}, purge.rank
+    earlier = {key for key, read_at in origins.items() if read_at < rank}
     return name != purge.table.lower() and (
         origins.get(origin_key(purge.table), rank) != rank
-        or any(origins.get(id_key(id), rank) < rank for id in identity.ids)
+        or identity.is_among(earlier.union(map(id_key, ids_among(origins) - identity.ids)))
         or any(origins.get(origin_key(quoting), rank) < rank for quoting in QUOTING)
         or name in suspects
         or not origins.keys().isdisjoint(map(origin_key, suspects))

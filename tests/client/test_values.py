@@ -86,6 +86,8 @@ def from_binary(oid, data):
     name = psycopg.postgres.types[oid].name
     if name == "interval":
         return "{2} months {1} days {0} microseconds".format(*struct.unpack("!qii", data))
+    if name == "json":
+        return data.decode()
     if not name.startswith(("date", "time")):
         return psycopg.adapt.Transformer().get_loader(oid, psycopg.pq.Format.BINARY).load(data)
     count, most = int.from_bytes(data, "big", signed=True), 2 ** (8 * len(data) - 1)

@@ -146,3 +146,17 @@ def test_the_level_is_shown_and_lasts_for_one_transaction(cluster, pg):
 def test_a_mode_that_cannot_be_honoured_is_refused(pg, sql):
     with pytest.raises((errors.FeatureNotSupported, errors.InvalidParameterValue)):
         pg.execute(sql)
+
+
+def test_a_rollback_closes_the_cursors_that_came_after_its_savepoint(db, pg):
+    make(db)
+    pg.execute("BEGIN; DECLARE early CURSOR FOR FROM t; SAVEPOINT s; INSERT INTO t VALUES (9)")
+    pg.execute("DECLARE late CURSOR FOR FROM t; ROLLBACK TO s")
+    assert pg.execute("FETCH ALL FROM early").fetchall() == [(1,)]
+    with pytest.raises(errors.InvalidCursorName):
+        pg.execute("FETCH ALL FROM late")
+
+
+def test_a_transaction_that_has_read_stays_read_only(pg):
+    with pytest.raises(errors.ActiveSqlTransaction):
+        pg.execute("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE")

@@ -233,7 +233,7 @@ class Conversation:
         if name and name in self._statements:
             raise SqlError("42P05", f"there is already a prepared statement {name}")
         kept = (
-            [loading.words_in(statement.tokens) for statement in self._statements.values()]
+            [loading.size_of(statement.tokens, 100) for statement in self._statements.values()]
             if name
             else []
         )
@@ -241,7 +241,7 @@ class Conversation:
             raise SqlError(
                 "54000", "this connection keeps too many prepared statements: close some"
             )
-        used = await aside(loading.words_in(tokens), loading.last_parameter, tokens)
+        used = await aside(loading.size_of(tokens), loading.last_parameter, tokens)
         if used >= 1 << 16:
             raise SqlError("42P02", f"there can be no parameter ${used}")
         self._statements[name] = Statement(tokens, oids + [0] * (used - len(oids)), [], [])
@@ -363,6 +363,7 @@ class Conversation:
         if told and not are_as_told(result.headings, told, result.names_vary):
             raise SqlError("0A000", CHANGED)
         portal.headings, portal.result = result.headings, result
+        portal.number = self._transaction.opened = self._transaction.opened + 1
         if result.notice:
             self._unsent.append(report("NOTICE", "00000", result.notice))
         return self._warn(result.warnings)
@@ -453,6 +454,8 @@ class Conversation:
         tag = self._transaction.command(tokens)
         if ends_transaction(tokens):
             self._portals.clear()
+        for name in [n for n, x in self._portals.items() if x.number > self._transaction.opened]:
+            del self._portals[name]  # it may have rows that have just been rolled back
         return tag
 
     async def _send_rows(self, portal: Portal, most: int, encode: Encoder) -> int:

@@ -60,16 +60,17 @@ def lexed(text: str, most: int) -> list[list[Token]]:
 def _gathered(run: Iterator[Token], found: list[list[Token]]) -> Iterator[Token]:
     """Adds a statement to those that are `found`, a token at a time."""
     found.append(statement := list[Token]())
+    depth, may_load = 0, True
     for token in run:
         statement.append(token)
         yield token
-        is_values = token.text.lower() == "values" and statement[0].text.lower() == "insert"
-        if is_values and all(each.text.lower() not in _QUERY_WORDS for each in statement):
-            if sum((each.text == "(") - (each.text == ")") for each in statement):
-                continue
-            for rest in _as_rows(run):
-                statement.append(rest)
-                yield rest
+        depth += (token.text == "(") - (token.text == ")")
+        may_load &= statement[0].text.lower() == "insert" and token.text.lower() not in _QUERY_WORDS
+        for rest in (
+            _as_rows(run) if may_load and not depth and token.text.lower() == "values" else ()
+        ):
+            statement.append(rest)
+            yield rest
 
 
 def _as_rows(run: Iterator[Token]) -> Iterator[Token]:
@@ -88,9 +89,9 @@ def is_load(tokens: Sequence[Token]) -> bool:
     return bool(tokens) and tokens[-1].kind == ROWS
 
 
-def words_in(tokens: list[Token]) -> int:
-    """Rows count as if they had a word for each few letters."""
-    return len(tokens) + (len(tokens[-1].text) // 4 if is_load(tokens) else 0)
+def size_of(tokens: list[Token], letters: int = 1) -> int:
+    """Its rows count as a token for so many letters."""
+    return len(tokens) + (len(tokens[-1].text) // letters if is_load(tokens) else 0)
 
 
 def each_token(tokens: list[Token]) -> Iterable[Token]:

@@ -45,6 +45,8 @@ class Portal:
     rest: pa.Table | None = None
     tag: str | None = None
     """Of a statement that is no query, once it has been carried out."""
+    number: int = 0
+    """As `Transaction.opened`, once its query has run."""
 
 
 def portal_of(tokens: list[Token], params: list[Argument]) -> Portal:

@@ -42,7 +42,7 @@ from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
-from foresum.model.arrow.crossing import is_json
+from foresum.model.arrow.crossing import noted_type
 from foresum.model.catalog.access import Step
 from foresum.model.catalog.view import View
 from foresum.model.causes import JobFailed
@@ -170,7 +170,7 @@ class StatementRunner:
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
-        tokens = await aside(loading.words_in(tokens), list, loading.each_token(tokens))
+        tokens = await aside(loading.size_of(tokens), list, loading.each_token(tokens))
         query = await aside(len(tokens), _query_if_any, await self._with_casts(tokens))
         if isinstance(declare := fetching_in(tokens), Declare):
             query = declare.query
@@ -239,7 +239,7 @@ class StatementRunner:
         count, warnings = 0, dict[str, None]()
         async with self._outcomes.stoppable():
             parts = change, tokens[-1], arguments, await self._types_of(change), most
-            for sql, own in await aside(loading.words_in(tokens), loading.batches, *parts):
+            for sql, own in await aside(loading.size_of(tokens), loading.batches, *parts):
                 (batch,) = await aside(len(sql), statements, sql)
                 tag, said = await self.write(change, batch, own)
                 count, warnings = count + int(tag.split()[-1]), warnings | dict.fromkeys(said)
@@ -551,8 +551,9 @@ def _tag_of(step: Step, tokens: list[Token], rows: int) -> str:
 def _headings(shape: Shape, values: pa.Table) -> list[Heading]:
     """Arrow has JSON as text, with a note."""
     headings = shape.headings(values.schema.types)
-    for place in (place for place, field in enumerate(values.schema) if is_json(field)):
-        headings[place] = headings[place]._replace(oid=types.JSON.oid)
+    for place, kind in enumerate(map(noted_type, values.schema)):
+        if kind in ("JSON", "JSON[]"):
+            headings[place] = headings[place]._replace(oid=types.column_oid(kind))
     return headings
 
 

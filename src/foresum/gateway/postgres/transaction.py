@@ -55,11 +55,15 @@ class Savepoint(NamedTuple):
     values: dict[str, str]
     hidden: dict[str, str]
     writes: Writes
+    opened: int
+    """How many portals had been opened by then."""
 
 
 class Transaction:
     def __init__(self, settings: SessionSettings) -> None:
         self._settings, self.writes = settings, Writes()
+        self.opened = 0
+        """Numbers the portals that are open. A rollback to a savepoint takes it back."""
         self._start()
 
     def _start(self) -> None:
@@ -103,7 +107,7 @@ class Transaction:
             self.abort()
 
     def abort(self) -> None:
-        _, self._settings.values, _, self.writes = self._savepoints[0]
+        _, self._settings.values, _, self.writes, _ = self._savepoints[0]
         self._start()
 
     def admit(self, tokens: list[Token]) -> None:
@@ -165,7 +169,7 @@ class Transaction:
         self.writes = self.writes._replace(held=Uncommitted(tuple(self.writes.held.lasting)))
 
     def _savepoint(self, name: str | None) -> Savepoint:
-        return Savepoint(name, self._settings.values, self._hidden, self.writes)
+        return Savepoint(name, self._settings.values, self._hidden, self.writes, self.opened)
 
     def _mark(self, verb: str, name: str) -> str:
         if verb == "release":
@@ -184,7 +188,7 @@ class Transaction:
         return places[-1]
 
     def _roll_back(self, place: int) -> None:
-        _, self._settings.values, self._hidden, self.writes = self._savepoints[place]
+        _, self._settings.values, self._hidden, self.writes, self.opened = self._savepoints[place]
         self._has_failed = False
         del self._savepoints[place + 1 :]
 
@@ -236,10 +240,16 @@ class Transaction:
         self._set(setting_named(name), None if is_reset else value, scope == "local")
 
     def _set(self, name: str, value: str | None, is_local: bool = False) -> None:
-        before = self._settings.values.get(name, "")
+        before, was_read_only = self._settings.values.get(name, ""), self._settings.is_on(READ_ONLY)
         self._settings.set(name, value)
         if name == LEVEL and self.isolation.queries and self.is_strict != self.isolation.is_strict:
             raise SqlError("25001", "the isolation level must be set before any query")
+        if (
+            name == READ_ONLY
+            and self.isolation.queries
+            and was_read_only > self._settings.is_on(name)
+        ):
+            raise SqlError("25001", "a transaction can be made writable only before any query")
         if is_local or name in MODES:
             self._hidden = {name: before} | self._hidden
         else:

@@ -93,7 +93,7 @@ def column_oid(ours: str) -> int:
     """Of a table's column, in the catalog."""
     item = re.fullmatch(r"(.*)\[\]|list<\w+: (.*)>", ours, re.S)
     found = type_named(item[1] or item[2] or "") if item else JSON
-    return type_named(ours).oid if found is JSON else found.array
+    return type_named(ours).oid if found is JSON and ours != "JSON[]" else found.array
 
 
 def modifier_of(ours: str) -> int:
@@ -261,7 +261,7 @@ def _binary_array(fields: Fields) -> list[Any]:
     return [parameter(oid, fields.value(), True) for _ in range(length)]
 
 
-_ITEM = re.compile(r'\s*+(?:"((?:[^"\\]|\\.)*+)"\s*+|([^",{}]++))(?:,(?!\Z)|\Z)', re.S)
+_ITEM = re.compile(r'\s*+(?:"((?:[^"\\]|\\.)*+)"\s*+|((?:[^",{}\\]|\\.)++))(?:,(?!\Z)|\Z)', re.S)
 
 
 def text_array(kind: PgType, text: str) -> list[Any]:
@@ -271,8 +271,9 @@ def text_array(kind: PgType, text: str) -> list[Any]:
     while at < len(inner):
         if (item := _ITEM.match(inner, at)) is None:
             raise ValueError("it is not an array of plain values")
-        word = re.sub(r"\\(.)", r"\1", item[1], flags=re.S) if item[2] is None else item[2].strip()
-        is_null = item[2] is not None and word.upper() == "NULL"
+        written = item[1] if item[2] is None else item[2].strip()
+        word = re.sub(r"\\(.)", r"\1", written, flags=re.S)
+        is_null = item[2] is not None and written.upper() == "NULL"
         items.append(None if is_null else from_text(kind, word))
         at = item.end()
     return items

@@ -17,7 +17,7 @@ from foresum.gateway.postgres.messages import SqlError
 from foresum.gateway.postgres.types import Argument, Untyped
 from foresum.model.errors import QueryError
 from foresum.model.sql.lexing import Token, literal
-from foresum.model.sql.parameters import Parameter, Typed
+from foresum.model.sql.parameters import Parameter, Typed, as_inferred
 
 FRACTION = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d{1,3})?\s*", re.I | re.A)
 BYTES = re.compile(r"\\x([0-9a-f]{2})*", re.I)
@@ -39,9 +39,11 @@ ITEMS = {
     "TIME": TIME,
     "TIMESTAMP": f"{DATE}([ T]{TIME})?",
     "TIMESTAMPTZ": f"{DATE}([ T]{TIME})? ?{OFFSET}?",
+    "BLOB": BYTES.pattern,
     "UUID": "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
 }
 """The first of these that all an array's items are written as is its type, where text is not."""
+PARTS = {"DATE": DATE, "TIMESTAMP": ITEMS["TIMESTAMP"], "TIME": TIME}
 
 Compared = Mapping[str, list[str]]
 """As `Translation.compared`."""
@@ -78,8 +80,9 @@ async def settled(
 
     async def reading(number: int) -> Parameter:
         """An equality would take any two types, so it counts by the other side's."""
-        if "FLOAT" in compared.get(str(number + 1), ()):  # a decimal would widen that operand
-            return params[number]
+        kinds = set(compared.get(str(number + 1), ()))
+        if (array := _as_array_of(arguments[number], kinds)) or "FLOAT" in kinds:
+            return array or params[number]  # a decimal would widen a `real`
         written, *rest = readings[number]
         written = Typed("VARCHAR", written) if isinstance(written, str) else written
         may_be_text = BESIDE_TEXT.issuperset(compared.get(str(number + 1), ()))
@@ -115,7 +118,10 @@ def _readings(tokens: list[Token], places: list[int], number: int, text: str) ->
     """What that parameter may be. The first that fits is meant."""
     casts = {cast_of(tokens, at) for at in places}
     if text.startswith("{") and any(takes_array(tokens, at) for at in places):
-        return _as_lists(_items(text))[: None if casts == {""} else 1]
+        if casts == {""}:
+            return _as_lists(_items(text))
+        kinds = {_item_type(tokens, at) for at in places}
+        return [[_item(x, *kinds) if x and len(kinds) == 1 else x for x in _items(text)]]
     if "" in casts and _is_array(text):
         if any(_takes_either(tokens, at) for at in places):
             raise _unclear(number)
@@ -194,13 +200,41 @@ def _as_lists(items: list[str | None]) -> list[Parameter]:
         if all(re.fullmatch(form, item, re.I | re.A) for item in present):
             if kind == "NUMERIC":
                 return [list(items), types.as_parameter([x and Decimal(x) for x in items])]
-            return [list(items), [x and Typed(kind, x) for x in items]]
+            return [list(items), [x and Typed(kind, _item(x, kind)) for x in items]]
     return [list(items)]
+
+
+def _as_array_of(given: Argument, compared: set[str]) -> Parameter:
+    """Exact numbers go by their spelling, so that none is rounded to fit."""
+    if not (isinstance(given, Untyped) and len(compared) == 1 and _is_array(given.text)):
+        return None
+    items, (array,) = _items(given.text), compared
+    if (kind := array.removesuffix("[]")) == array:
+        return None
+    if kind in ("FLOAT", "DOUBLE", "BLOB", *PARTS, "TIMESTAMP WITH TIME ZONE"):
+        return [x and Typed(kind, _item(x, kind)) for x in items]
+    is_exact = re.fullmatch(r"DECIMAL\(.*\)|U?[A-Z]*INT(EGER)?", kind)
+    return _as_lists(items)[-1] if is_exact else None
+
+
+def _item(text: str, kind: str) -> str:
+    """As DuckDB is to cast it. Postgres passes over what a time has besides that type's parts."""
+    if kind == "BLOB" and BYTES.fullmatch(text):
+        return re.sub("(..)", r"\\x\1", text[2:])
+    found = kind in PARTS and re.fullmatch(rf"({PARTS[kind]})([ T]{TIME})? ?{OFFSET}?", text)
+    return found[1] if found else text
+
+
+def _item_type(tokens: list[Token], at: int) -> str:
+    """Of the array that this token is cast to, where `_item` needs it."""
+    after = " ".join(word_at(tokens, place) for place in range(at + 3, at + 9))
+    kind = cast_of(tokens, at).upper().replace("BYTEA", "BLOB")
+    return "" if re.match(r"(\( \d \) )?with ", after) else kind
 
 
 def _other_reading(text: str) -> Parameter:
     if FRACTION.fullmatch(text):
-        return types.as_parameter(Decimal(text))
+        return as_inferred(types.as_parameter(Decimal(text)))
     if BYTES.fullmatch(text):
         return types.as_parameter(types.from_text(types.BYTEA, text))
     return types.midnight(text)

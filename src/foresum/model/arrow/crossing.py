@@ -99,9 +99,9 @@ def with_variants(rows: pa.Table) -> pa.Table:
     return rows
 
 
-def is_json(field: pa.Field) -> bool:
-    """Of rows that a query gave."""
-    return (field.metadata or {}).get(_EXPORTED) == b"JSON"
+def noted_type(field: pa.Field) -> str:
+    """Of rows that a query gave. Empty if Arrow's own type is the one."""
+    return str((field.metadata or {}).get(_EXPORTED, b"").decode())
 
 
 def needs_note(kind: str) -> bool:

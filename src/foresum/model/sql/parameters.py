@@ -56,6 +56,11 @@ def portable(params: Iterable[Any] | Mapping[str, Any] | None) -> Parameters | N
     return [_parameter(value) for value in params]
 
 
+def as_inferred(value: Parameter) -> Parameter:
+    """A type in lower case tells the translation that no Postgres client has stated it."""
+    return Typed(value.type.lower(), value.value) if isinstance(value, Typed) else value
+
+
 def integer_type(value: int) -> str:
     for name, values in _INTEGER_RANGES.items():
         if value in values:

@@ -20,6 +20,7 @@ from foresum.model.errors import QueryError
 from foresum.model.messages.service import Translation
 from foresum.model.sql.parameters import Parameter
 from foresum.sql.postgres import (
+    arithmetic,
     bounds,
     comparisons,
     documents,
@@ -98,7 +99,7 @@ def translate(
         check(query := reading.query, also)
         is_renamed = bool(sides) | names.has_public(sql) | names.name_sought_items(reading)
         names.name_series(reading)
-        is_renamed |= lists.type_steps(reading)
+        is_renamed |= lists.type_steps(reading) | arithmetic.type_numbers(engine, reading)
         refusals: list[str] = []
         with _noting(sql, refusals):
             is_renamed |= names.put_keys_first(reading)

@@ -15,7 +15,9 @@ from foresum.sql.postgres.binding import operand_types
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
 from foresum.sql.syntax.check import check
 from foresum.sql.syntax.mistake import pointing_into
-from foresum.sql.syntax.parse import Node, walk
+from foresum.sql.syntax.parse import Node, unnested, walk
+
+_COMPARING = *COMPARISONS, "nullif"
 
 
 def compared_types(
@@ -31,21 +33,29 @@ def compared_types(
         reading = Reading(engine, sql, params, columns, given, frozenset())
         check(reading.query, also)
     pairs, found = list(_comparisons(reading)), defaultdict[str, list[str]](list)
-    others = {id(other): (other, reading.select_of(other)) for _, other in pairs}
+    others = {id(other): (other, reading.select_of(other)) for _, other, _ in pairs}
     if others:
         types = operand_types(engine, reading.query, [*others.values()], params, columns, given)
-        for mark, other in pairs:
-            found[mark["identifier"]].append(types.get(id(other), ""))
+        for mark, other, suffix in pairs:
+            found[mark["identifier"]].append((type := types.get(id(other), "")) and type + suffix)
     return Translation(sql, compared=dict(found))
 
 
-def _comparisons(reading: Reading) -> Iterator[tuple[Node, Node]]:
-    """Each mark that is compared, with the first other operand that has a type of its own."""
+def _comparisons(reading: Reading) -> Iterator[tuple[Node, Node, str]]:
+    """Each mark that is compared, with the first other operand that has a type of its own.
+
+    The last is `[]` if that one is sought among the mark's items.
+    """
     for node in walk(reading.query):
-        parts = operands(node) if form_of(node) in (*COMPARISONS, "nullif") else []
+        parts, suffix = operands(node) if form_of(node) in _COMPARING else [], ""
+        if (call := unnested(node)) and form_of(items := operands(call)[0]) == "PARAMETER":
+            parts, suffix = (
+                [items, *[node["child"]] * (form_of(node["child"]) != "PARAMETER")],
+                "[]",
+            )
         marks = [part for part in parts if part["class"] == "PARAMETER"]
         kinds = ((part, part.get("literal", {}).get("kind", part["class"])) for part in parts)
         typed = [
             x for x, kind in kinds if kind not in ("PARAMETER", "STRING", "NULL_LITERAL", "STAR")
         ]
-        yield from ((mark, typed[0]) for mark in marks if typed)
+        yield from ((mark, typed[0], suffix) for mark in marks if typed)

@@ -9,7 +9,15 @@ import re
 from foresum.engine import literal
 from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.kinds import Kind, kind_of
-from foresum.sql.postgres.reading import FLOATS, LITERALS, Reading, Rule, form_of, operands
+from foresum.sql.postgres.reading import (
+    COMPARISONS,
+    FLOATS,
+    LITERALS,
+    Reading,
+    Rule,
+    form_of,
+    operands,
+)
 from foresum.sql.postgres.times import ZONES
 from foresum.sql.syntax.mistake import unsupported
 from foresum.sql.syntax.parse import Node, place, walk
@@ -74,6 +82,10 @@ def _in_expression(reading: Reading, node: Node) -> Node | None:
     outer, text = next(reading.above(node)), reading.text(node) or ""
     if outer.get("try_cast"):
         return None
+    is_compared = text.startswith("{") and form_of(outer) in COMPARISONS
+    if is_compared and "LIST" in map(reading.type_of, operands(outer)):  # DuckDB would take text
+        hint = "Write a cast of it, as in '{1,2}'::int[]."
+        raise unsupported("Over Postgres, comparing an array with a quoted one", place(node), hint)
     if _SURE.fullmatch(text) and not (form_of(outer) == "BETWEEN" and ":" in text):
         return None
     type = reading.taken_as(node)

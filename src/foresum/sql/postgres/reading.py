@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
-from foresum.model.sql.parameters import Parameter, Typed
+from foresum.model.sql.parameters import Parameter, Typed, as_inferred
 from foresum.sql.postgres.binding import is_constant, operand_types
 from foresum.sql.postgres.origins import Origins, Stored
 from foresum.sql.syntax.parse import Node, children, name_items, parse, unnested, walk
@@ -257,6 +257,12 @@ class Reading:
             return False
         outer = self._parents.get(id(node), {})
         return outer.get("type") != "STRUCT_EXTRACT" or outer["children"][0] is node  # not a field
+
+    def is_inferred(self, node: Node) -> bool:
+        """Whether it is a parameter whose type was left open, and has been read off its text."""
+        is_mark = node.get("class") == "PARAMETER" and node["identifier"].isdecimal()
+        values = self._params[int(node["identifier"]) - 1 :][:1] if is_mark else ()
+        return any(isinstance(x, Typed) and x == as_inferred(x) for x in values)
 
     def taken_as(self, text: Node) -> str:
         """The type that a quoted text is cast to. Empty if it stays text."""

@@ -7,7 +7,7 @@ from foresum.sql.postgres.kinds import AS_NUMERIC, WHOLE, Kind, kind_of
 from foresum.sql.postgres.origins import Source, Stored
 from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, refusing, with_operands
 from foresum.sql.syntax.mistake import unsupported
-from foresum.sql.syntax.parse import Node, place
+from foresum.sql.syntax.parse import Node, place, walk
 
 _MICROSECONDS = dict.fromkeys(("second", "seconds", "sec", "secs", "s"), 10**6)
 _MICROSECONDS |= dict.fromkeys(("millisecond", "milliseconds", "msec", "msecs", "ms"), 10**3)
@@ -260,6 +260,9 @@ def _cast(reading: Reading, node: Node) -> Node | None:
     if re.match(r"time(stamp)?(tz)?\s*\(\s*[1245]", reading.written(target := node["type_expr"])):
         hint = "Write 0, 3 or 6."
         raise unsupported("Over Postgres, a time with that many places", place(target), hint)
+    if any(re.match(r"interval\s+\w", reading.written(x)) for x in walk(target) if "class" in x):
+        hint = "Write interval '90' minute, or date_trunc."
+        raise unsupported("Over Postgres, a cast to an interval of some unit", place(node), hint)
     if target["type_name"].upper() == "TIME" and reading.type_of(node["child"]) == _INSTANT:
         return node | {"child": reading.write("CAST(_0 AS TIMESTAMP)", node["child"])}
     return None

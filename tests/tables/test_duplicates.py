@@ -8,10 +8,15 @@ from pathlib import Path
 import botocore.session
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import foresum
 from benchmarks.rig.seaweed import environment, put, seaweed
 from foresum.model.errors import TableError
+from foresum.model.table import Column, ReaderOptions
+from foresum.model.unload import Destination
+from foresum.tables import duplicates
+from foresum.unload import writing
 from tests.tables.rig import PLAIN, add, table_of, write
 
 LARGE = 2_300_000
@@ -50,6 +55,9 @@ def test_of_new_files_that_are_alike_one_counts(engine, tmp_path, stems):
         (["a", "a (1)", "a (2)"], ["b"]),
         (["a", "a (1)", "a (2)"], []),
         (["a", "a.final"], []),
+        (["in/a", "done/a"], []),
+        (["export-1432", "export-1433", "export-1501"], ["july"]),
+        (["0", "1", "2"], []),
     ],
 )
 def test_an_add_refuses_copies_however_many(engine, tmp_path, copies, others):
@@ -73,8 +81,11 @@ def test_files_may_take_each_others_places(engine, tmp_path):
 
 
 @pytest.mark.parametrize("count", [2, 3])
-def test_batches_that_repeat_from_the_start_count_and_may_move(engine, tmp_path, count):
-    before = table_of(engine, tmp_path, *["x\n1\n"] * count)
+def test_twins_that_an_earlier_release_added_count_and_may_move(engine, tmp_path, count):
+    before = table_of(engine, tmp_path, *["x\n1\n"] * count, accept_duplicates=True)
+    assert not duplicates.warnings(before)
+    before = replace(before, reader=ReaderOptions())
+    assert ("both count" in str(duplicates.warnings(before))) == (count == 2)
     shutil.copy(tmp_path / "0.csv", tmp_path / "moved.csv")
     assert len(before.chunks) == count and names(add(engine, tmp_path, before)) == names(before)
     (tmp_path / "0.csv").unlink()
@@ -98,17 +109,31 @@ def test_only_the_same_partition_makes_a_duplicate(engine, tmp_path):
     assert names(add(engine, tmp_path, before)) == ["a.parquet", "b.parquet"]
 
 
-def test_a_table_that_is_one_pair_says_so_until_either_goes(db, tmp_path):
+def test_a_table_that_is_one_pair_is_refused_until_either_goes(db, tmp_path):
     for folder in "in", "done":
         path = write(tmp_path / folder / "a.parquet", {"x": [1]})
-    with pytest.warns(UserWarning, match=r"in/a\.parquet has the same bytes as .*both count"):
-        table = db.add_table("pair", tmp_path, samples=False)
+    with pytest.raises(TableError, match=r"in/a\.parquet has the same bytes as .*`accept_dupl"):
+        db.add_table("pair", tmp_path, samples=False)
     meant = db.add_table("meant", tmp_path, samples=False, accept_duplicates=True)
     assert (meant.info.rows, meant.info.warnings) == (2, ())
     meant.drop()
     path.unlink()
-    assert (table.refresh().info.rows, table.info.warnings) == (1, ())
+    table = db.add_table("pair", tmp_path, samples=False)
+    assert (table.info.rows, table.info.warnings) == (1, ())
     table.drop()
+
+
+@pytest.mark.parametrize("keys", [(), ("k",)])
+def test_parts_that_copy_wrote_with_the_same_rows_all_count(engine, tmp_path, keys):
+    columns = [Column("k", "INTEGER"), Column("x", "INTEGER")]
+    destination = Destination(str(tmp_path / "out"), keys)
+    (tmp_path / "t").mkdir()
+    for task in "ab":
+        (scratch := tmp_path / task).mkdir()
+        write_part = writing._write_partitions if keys else writing._write_whole
+        (file,) = write_part(engine, "SELECT 1, 2", {}, columns, destination, scratch)
+        file.rename(tmp_path / f"t/{task}.parquet")
+    assert names(add(engine, tmp_path / "t")) == ["a.parquet", "b.parquet"]
 
 
 def test_a_log_that_is_being_compressed_counts_once(db, tmp_path):

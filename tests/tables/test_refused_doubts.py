@@ -11,6 +11,7 @@ import pytest
 import foresum
 from foresum.model.errors import TableError
 from foresum.tables import SHARED, Survey, list_files
+from foresum.tables.doubts import doubts_of
 from foresum.tables.inspection import inspect
 from tests.tables.rig import add, ask, contents, table_of, types
 
@@ -40,26 +41,15 @@ def left_out(engine, folder, before):
         ("csv", PRICES, gzip.compress(f"{PRICES}7,12".encode()), "no last line end"),
         ("csv", gzip.compress(PRICES.encode()), PRICES + "7,12", "no last line end"),
         ("csv", PRICES, f"{PRICES}7,12".encode("utf-16"), "no last line end"),
-        ("csv", PRICES, "id,price\n1,-\n2,5\n", "`nulls`"),
-        ("csv", PRICES, "id,price\n1,None\n", "`nulls`"),
         ("csv", "k,x\n1,a\n", "k,x\n1,\\N\n", "`nulls`"),
         ("csv", "k,x\n1,a\n", "k,x\n1,\\N\n2,b\n", "`nulls`"),
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\tMother\\'s Day\n", '`quoting` as "escaped"'),
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\ta\\tb\n2\t\\N\n", '`quoting` as "escaped"'),
         ("tsv", "k\tx\n1\ta\n", "k\tx\n1\ta\\\tb\n", '`quoting` as "escaped"'),
         ("tsv", "k\tx\na\t7\n", "k\tx\na\t900\nb\t1.200\n", "`decimal`"),
-        ("csv", PRICES, "id,price\n1,#DIV/0!\n2,5\n", "`nulls`"),
         ("jsonl", '{"x":1}', '{"x":"NA"}', "`nulls`"),
         ("jsonl", '{"x":true}', '{"x":"N/A"}', "`nulls`"),
         ("jsonl", '{"x":{"y":5}}', '{"x":"N/A"}', "`nulls`"),
-        ("jsonl", '{"x":1}', '{"x":2}\n{"x":"NA"}', "`nulls`"),
-        ("jsonl", '{"x":{"y":1}}', '{"x":{"y":"NA"}}', "`nulls`"),
-        ("jsonl", '{"x":{"y":1}}', '{"x":{"y":"-"}}\n{"x":{"y":2}}', "`nulls`"),
-        ("jsonl", events("900"), events("1200"), "`quoted_numbers`"),
-        ("jsonl", events(900), events("1200"), "`quoted_numbers`"),
-        ("jsonl", events(None), events("-5", "-7"), "`quoted_numbers`"),
-        ("jsonl", '{"x":"9.5"}', '{"x":"12.5"}', "`quoted_numbers`"),
-        ("jsonl", '{"y":1}', '{"x":{"":"9","b":"12"}}', "`quoted_numbers`"),
     ],
     ids=lambda value: repr(value)[-24:],
 )
@@ -138,8 +128,8 @@ def test_null_markers_hold_in_every_csv_column(engine, tmp_path):
 
 
 def test_the_marker_that_a_refusal_names_may_be_padded_as_in_a_spreadsheet(engine, tmp_path):
-    with pytest.raises(TableError, match=r"also '-' .*`nulls`"):
-        table_of(engine, tmp_path, "k,n\na, -   \n ,2\n")
+    (doubt,) = doubts_of(table_of(engine, tmp_path, "k,n\na, -   \n ,2\n").layout)
+    assert "also '-'. State `nulls`" in doubt.note
     assert contents(engine, add(engine, tmp_path, nulls=("-",))) == [(" ", 2), ("a", None)]
 
 

@@ -19,6 +19,7 @@ import click
 from foresum.cli.cache import CacheEntry
 from foresum.cli.options import Address, Embedded
 from foresum.model.errors import NotFound, QueryError, TableError
+from foresum.model.table import TYPED_EARLIER
 from foresum.system import usable_cores
 
 if TYPE_CHECKING:
@@ -119,7 +120,9 @@ class Session:
         """A table that is known is refreshed. Whatever that cannot take, adding it anew judges."""
         with suppress(NotFound, TableError):
             if (known := self.db.table(name)).name == name:
-                return self._tell_of(known.refresh())
+                known = known.refresh()
+                if not any(TYPED_EARLIER in note for note in known.info.warnings):
+                    return self._tell_of(known)
         return self._tell_of(self.db.add_table(name, source, samples=False, replace=True))
 
     def _tell_of(self, table: "Table") -> None:

@@ -376,7 +376,7 @@ class Tree:
         found = set(values)
         for top in (*self.ctes.values(), self.root):
             for rel in reversed(list(top.walk())):
-                found.update(c for c, x in _made_by(rel) if not found.isdisjoint(x.walk()))
+                found.update(c for c, x in made_by(rel) if not found.isdisjoint(x.walk()))
         return found
 
     def tables_in(self, rel: Rel) -> list[str]:
@@ -405,7 +405,7 @@ class Tree:
             yield from rel.walk()
 
 
-def _made_by(rel: Rel) -> Iterable[tuple[Expr, Expr]]:
+def made_by(rel: Rel) -> Iterable[tuple[Expr, Expr]]:
     """Each column that the operator makes of one value, with that value."""
     match rel:
         case Project() | Outer():

@@ -50,6 +50,8 @@ Quirk = Literal[
 READER_EDITION = 4
 """Raised by a release that reads files, or derives synopses, differently. Every file of a stored
 table is then inspected again: see `coordinator.upgrade`. Raise `ANSWERS_EDITION` with it."""
+TYPED_EARLIER = "only as its first folders were text"
+"""In the note on a column that would have another type if its table were added now."""
 POOL = "\0pool"
 """No worker has this name."""
 OPENING_BYTES = 2_000_000
@@ -197,7 +199,7 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
 
 
 class Figures(Struct, frozen=True, array_like=True):
-    """A place in a file that is text, but holds only numbers and words for a missing one."""
+    """A place in a file that is text, but holds only numbers or dates, and a few words."""
 
     route: Route
     width: int | None
@@ -205,6 +207,9 @@ class Figures(Struct, frozen=True, array_like=True):
     has no numbers."""
     words: tuple[str, ...]
     """These come from a fixed list, so they tell nothing of the rows."""
+    form: Literal["", "dates", "folders", "marked", "worded"] = ""
+    """Unless its numbers are plain: whether it has dates, a folder's values, separators or symbols,
+    or words that are not on that list. 0.6.0 noted only plain ones."""
 
 
 class Dialect(Struct, frozen=True, array_like=True):
@@ -305,6 +310,8 @@ class Layout(Struct, frozen=True):
     notes: tuple[tuple[str, str], ...] = ()
     """The columns that are read as text but may not be meant so, each with the reason. A note on
     the whole table has no name."""
+    figures: tuple[Figures, ...] = ()
+    """Of the columns that folders give. Those of files are in their shapes."""
 
     def is_plain(
         self, shape: int, columns: Collection[str], handled: Set[Quirk] = frozenset()

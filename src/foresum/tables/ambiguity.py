@@ -5,29 +5,28 @@ table's warnings and for queries that fail, is only for values that are kept as 
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from typing import Literal
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.sql.types import FLOATS, is_moment, is_numeric
-from foresum.model.table import Chunk, Column, Figures, Layout, ReaderOptions, Route, Shape
+from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Route, Shape
 from foresum.tables.conversion import (
     DOUBLE_WHOLE,
     IN_MICROSECONDS,
-    inner_types,
     is_far,
     would_round,
 )
+from foresum.tables.doubts import doubts_of, kind_at
 from foresum.tables.schema import UNTYPED, is_temporal, type_at
 from foresum.tables.text.dialect import STATE_HEADER
-from foresum.tables.text.figures import is_identifier
 from foresum.tables.text.totals import counted_twice
 
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
+MOST_NOTED = 5
+"""Of the fields of one column."""
 IF_WHOLE = "If it is whole, end that line, or add the table with `accept_unterminated`"
 STATE_NULLS = "If that means null, list it in `nulls`. If not, state the column's type in `types`"
 
@@ -100,54 +99,6 @@ def refuse_doubtful_nulls(examples: Mapping[Shape, str], columns: Sequence[Colum
                     f"{name} has \\N in {path}, which is how ClickHouse, Postgres and MySQL write "
                     f"null. {STATE_NULLS}"
                 )
-
-
-def refuse_numbers_as_text(examples: Mapping[Shape, str], taken: Collection[Shape]) -> None:
-    """Text would sort 900 above 1200. A place stays text if the table has `taken` it as such."""
-    for route, found in _figures_by_place(examples).items():
-        is_doubted = not is_identifier(found[0][1].route) and _verdict(examples, route) == "numbers"
-        if is_doubted and _verdict(taken, route) not in ("numbers", "text"):
-            shape, one = next((each for each in found if each[1].words), found[-1])
-            name, path = _spelt(one.route), examples[shape]
-            if one.words:
-                words = " and ".join(map(repr, one.words))
-                raise TableError(f"{name} has numbers, but also {words} in {path}. {STATE_NULLS}")
-            raise TableError(
-                f"{name} has numbers in quotes in {path}, and as text 900 would be greater than "
-                "1200. State `quoted_numbers` as true to read them as numbers, or as false"
-            )
-
-
-def _figures_by_place(shapes: Iterable[Shape]) -> dict[Route, list[tuple[Shape, Figures]]]:
-    found = defaultdict[Route, list[tuple[Shape, Figures]]](list)
-    for shape in shapes:
-        for one in shape.dialect.figures:
-            found[_lowered(one.route)].append((shape, one))
-    return found
-
-
-def _verdict(shapes: Iterable[Shape], route: Route) -> Literal["text", "numbers", "even", ""]:
-    """What the files have at a place that some read as text, if they have text or numbers there.
-
-    Numbers that are all of one width sort alike as text.
-    """
-    widths, has_words, is_text = set[int | None](), False, False
-    for shape in shapes:
-        kind = _type_at(shape.columns, route)
-        if own := [one for one in shape.dialect.figures if _lowered(one.route) == route]:
-            widths.add(own[0].width)
-            has_words, is_text = has_words or bool(own[0].words), True
-        elif is_numeric(kind):
-            widths.add(0)
-        elif kind not in ("", UNTYPED):
-            return "text"
-    if not (is_text and (widths := widths - {None})):
-        return ""
-    return "numbers" if has_words or len(widths) > 1 or 0 in widths else "even"
-
-
-def _lowered(route: Route) -> Route:
-    return tuple(key and key.lower() for key in route)
 
 
 def _spelt(route: Route) -> str:
@@ -261,17 +212,9 @@ def refuse_nested_far_times(
     """Those that summaries have no ranges for, unless the table had them so `before`."""
     for shape, path in examples.items():
         for route in shape.dialect.far_times:
-            kind = _type_at(columns, route)
-            if kind in IN_MICROSECONDS and kind != _type_at(before, route):
+            kind = kind_at(columns, route)
+            if kind in IN_MICROSECONDS and kind != kind_at(before, route):
                 raise TableError(_too_far(_spelt(route), kind, path))
-
-
-def _type_at(columns: Sequence[Column], route: Sequence[str | None]) -> str:
-    inner: dict[str | None, str] = {column.name.lower(): column.type for column in columns}
-    for key in route:
-        kind = inner.get(key and key.lower()) or inner.get(None, "")
-        inner = inner_types(kind)
-    return kind
 
 
 def _too_far(name: str, kind: str, path: str) -> str:
@@ -306,21 +249,14 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
                     "`decimal` and `date_format`"
                 )
                 break
-    return found | _notes_on_quoted_numbers(layout)
-
-
-def _notes_on_quoted_numbers(layout: Layout) -> dict[str, str]:
-    fields = defaultdict[str, list[str]](list)
-    spelt = {column.name.lower(): column.name for column in layout.columns}
-    for route, found in _figures_by_place(layout.shapes).items():
-        has_note = len(route) == 1 and any(one.words for _, one in found)
-        if not has_note and _verdict(layout.shapes, route) in ("numbers", "even"):
-            fields[spelt[route[0] or ""]].append(_spelt(found[0][1].route))
-    return {
-        column: f"{', '.join(names)} is read as text, as its numbers are in quotes. "
-        "See the options `types` and `quoted_numbers`"
-        for column, names in fields.items()
-    }
+    even = {(one.route[0] or "").lower() for one in layout.figures if one.width}
+    for doubt in doubts_of(layout):
+        name, is_quoted = doubt.route[0] or "", "`quoted_numbers`" in doubt.remedy
+        if len(doubt.route) > 1 and name in found:
+            found[name] += f". {doubt.note}" * (found[name].count(" is read as") < MOST_NOTED)
+        elif is_quoted or (name not in found and name.lower() not in even):
+            found[name] = doubt.note
+    return found
 
 
 def table_note(layout: Layout, chunks: Sequence[Chunk]) -> dict[str, str]:

@@ -76,7 +76,7 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
     shares = summaries.shares(rows, len(old.columns)) if old.shares else ()
     if np.abs(np.subtract(shares, old.shares)).max(initial=0) < DRIFT:
         shares = old.shares
-    layout = replace(old, shapes=tuple(numbers), shares=shares)
+    layout = replace(old, shapes=tuple(numbers), shares=shares, figures=new.figures)
     notes = {name: note for name, note in (*new.notes, *old.notes) if name}
     notes = ambiguity.table_note(layout, chunks + fresh) | notes
     layout = replace(layout, notes=tuple(notes.items()))

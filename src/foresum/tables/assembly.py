@@ -443,7 +443,6 @@ class Survey:
         judged = self._previous.layout.shapes if self._previous else ()
         if self.format == "csv":
             ambiguity.refuse_misread_csv(used, self._reader, judged)
-        ambiguity.refuse_numbers_as_text(used, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text, self._settled)
         if self._declared:
@@ -489,9 +488,15 @@ class Survey:
         chunks = [replace(chunk, shape=numbers[chunk.shape]) for chunk in chunks]
         shares = summaries.shares(whole, len(columns)) if self.format == "parquet" else ()
         given = tuple(column.name for column in columns if column.name.lower() in stated)
-        layout = Layout(self.format, columns, tuple(used), shares, given)
+        found_text = {c.name.lower() for c in columns if c.type == "VARCHAR"} - stated.keys()
+        keys = {k: v for k, v in by_folder.items() if k.name.lower() in found_text}
+        keys = {} if self._declared else keys
+        figures = partitions.figures(keys)
+        layout = Layout(self.format, columns, tuple(used), shares, given, figures=figures)
         ambiguity.refuse_rounding(engine, layout, chunks, whole)
-        layout = replace(layout, notes=tuple(ambiguity.notes(layout, chunks, whole).items()))
+        notes = partitions.typed_earlier(engine, keys)
+        notes = notes | ambiguity.notes(layout, chunks, whole) | notes
+        layout = replace(layout, notes=tuple(notes.items()))
         whole = whole.combine_chunks()
         table = Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
         return replace(table, field_ids=field_ids(self._declared))

@@ -3,12 +3,10 @@
 A move by a copy and a deletion has both files for a while, as does a log that is being compressed.
 So the second is left out until either goes. Files with no rows are often alike, and do no harm.
 
-Of files that come together, one counts. The exception is a table that is made of one batch over
-and over, as people do to have a large one quickly: see `_is_series`.
+Of files that come together, one counts, and an add is refused.
 """
 
-import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
@@ -56,22 +54,8 @@ def find(
         if group.counted or group.gone:
             original = (group.counted or group.new or group.gone)[0]
             yield from ((chunk, original) for chunk in group.new[len(group.gone) :])
-        elif counted or gone or not _is_series(group.new, len(new)):
+        else:
             yield from ((chunk, group.new[0]) for chunk in group.new[1:])
-
-
-def _is_series(alike: list[Chunk], total: int) -> bool:
-    """Whether these, of a new table's `total` files, were written alike on purpose.
-
-    A copy lies in another folder, or adds to its original's name, as in `a (1).csv` or `a.csv.gz`.
-    A pair among other files may be one that is being renamed.
-    """
-    places, names = zip(*(chunk.path.rpartition("/")[::2] for chunk in alike), strict=True)
-    words = [Counter(re.findall(r"[^\W_]+", name)) for name in names]
-    shortest = min(words, key=Counter.total)
-    is_together = len({re.sub(r"\d+", "0", place) for place in places}) == 1
-    is_many = len(alike) == total or (len(alike) > 2 and is_together)
-    return is_many and not any(shortest < each for each in words)
 
 
 def _marks(chunk: Chunk) -> list[str]:
@@ -99,14 +83,13 @@ def of_known_sizes(counted: Iterable[Chunk], sizes: Mapping[str, int]) -> set[st
 def refusal(duplicate: Chunk, original: Chunk) -> str:
     return (
         f"{duplicate.path} has the same bytes as {original.path}, as when a file is being moved, "
-        "so its rows would count twice. Delete one or, if the table's batches do repeat, add it "
-        "with `accept_duplicates`"
+        "so its rows would count twice. If the table's batches do repeat, add it with "
+        "`accept_duplicates`. If one is a spare copy, delete it"
     )
 
 
 def warnings(table: Table) -> list[str]:
-    """A move leaves two files alike, and never more. So of the series that count, only a table that
-    is one pair may be the work of a move."""
+    """Of a table that is one pair of such files, which only an earlier release would add."""
     if len(table.chunks) != 2 or table.reader.accept_duplicates:
         return []
     first, second = table.chunks

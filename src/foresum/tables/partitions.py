@@ -17,12 +17,13 @@ from msgspec import DecodeError, json
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.sql.types import INTEGERS, is_moment
-from foresum.model.table import Chunk, Column, Layout, Quirk, Shape
+from foresum.model.table import TYPED_EARLIER, Chunk, Column, Figures, Layout, Quirk, Shape
 from foresum.model.unload import KEY_TYPE, KEY_TYPES
 from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
 from foresum.tables.schema import UNTYPED, is_instant, stays_typed
 from foresum.tables.sources import asides
 from foresum.tables.sources.listing import root_of
+from foresum.tables.text.figures import MOST_WORDS
 
 HIVE_NULL, FLINK_NULL = "__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"
 PADDED, MOST_PADDED_DIGITS = re.compile(r"0\d+"), 3
@@ -110,6 +111,29 @@ def folder_values(
         kind = _noted_type(engine, column, noted, old := before.get(key.lower()))
         found[Column(key, kind or _folder_type(engine, column, old))] = column
     return found
+
+
+def figures(by_folder: Mapping[Column, pa.Table]) -> tuple[Figures, ...]:
+    """Of these keys, which are text, those that have only whole numbers and a word or so."""
+    found = []
+    for key, values in by_folder.items():
+        texts = set(values["value"].unique().drop_null().to_pylist()).difference(NULL_WORDS)
+        widths = {len(text) for text in texts if text.isdecimal()}
+        words = [text for text in texts if not text.isdecimal()]
+        if widths and len(words) <= MOST_WORDS and not re.search(r"\d", "".join(words)):
+            found.append(Figures((key.name,), min(widths) * (len(widths) == 1), (), "folders"))
+    return tuple(found)
+
+
+def typed_earlier(engine: Engine, by_folder: Mapping[Column, pa.Table]) -> dict[str, str]:
+    """A note on each of these keys, which are text, that a new table would have as numbers."""
+    return {
+        key.name: f"{key.name} is read as text, {TYPED_EARLIER}. If it holds numbers, add the "
+        "table again with `replace`. If not, state its type in `types`"
+        for key, values in by_folder.items()
+        if key.type == "VARCHAR" and _folder_type(engine, values, None) == "BIGINT"
+        if any(map(PADDED.fullmatch, values["value"].unique().drop_null().to_pylist()))
+    }
 
 
 def summaries_by_folders(engine: Engine, layout: Layout, paths: Sequence[str]) -> pa.Table:

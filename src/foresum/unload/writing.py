@@ -28,6 +28,7 @@ STAGED = pa.schema({"name": "string", "partition": "string", "rows": "int64", "s
 _STORED_AS = {"HUGEINT": "DECIMAL(38, 0)", "UHUGEINT": "DECIMAL(38, 0)"}
 """DuckDB would write these as doubles, and so round a sum of integers."""
 MOST_HOURS = 2**32 // 3_600_000
+PART = "foresum.part"
 _ROWS = "_rows_to_write"
 
 
@@ -73,6 +74,12 @@ def _copy(rows: str, columns: Mapping[int, Column], path: Path, options: str) ->
     return f"COPY (SELECT {select} FROM {rows} UNION ALL {never}) {to}"
 
 
+def _footer(marks: Mapping[str, str]) -> str:
+    """Two tasks may write the same rows, and their files must not pass for copies."""
+    pairs = (*marks.items(), (PART, secrets.token_hex(8)))
+    return f"KV_METADATA {{{', '.join(f'{literal(k)}: {literal(v)}' for k, v in pairs)}}}"
+
+
 def _write_whole(
     engine: Engine,
     sql: str,
@@ -82,11 +89,11 @@ def _write_whole(
     scratch: Path,
 ) -> dict[Path, str]:
     options = f"COMPRESSION {destination.compression}, FILE_SIZE_BYTES {FILE_BYTES}"
+    marks = dict[str, str]()
     if destination.is_table:
-        noted = literal(json.encode(columns).decode())
-        options += f", KV_METADATA {{{literal(table_files.COLUMNS)}: {noted}}}"
+        marks[table_files.COLUMNS] = json.encode(columns).decode()
         columns = [Column(c.name, with_types(c.type, table_files.STORED_AS)) for c in columns]
-    folder = scratch / "files"
+    folder, options = scratch / "files", f"{options}, {_footer(marks)}"
     engine.execute(_copy(f"({sql})", dict(enumerate(columns, 1)), folder, options), **tables)
     return dict.fromkeys(sorted(folder.glob("data_*.parquet"), key=lambda f: (len(f.name), f)), "")
 
@@ -107,10 +114,8 @@ def _write_partitions(
     by_name = {column.name.lower(): n for n, column in stored.items()}
     places = [by_name[key.lower()] for key in destination.partition_by]
     keys = [Column(column.name, key_type(column)) for column in map(stored.pop, places)]
-    noted = literal(json.encode({key.name: key.type for key in keys}).decode())
-    options = (
-        f"COMPRESSION {destination.compression}, KV_METADATA {{{literal(KEY_TYPES)}: {noted}}}"
-    )
+    noted = json.encode({key.name: key.type for key in keys}).decode()
+    options = f"COMPRESSION {destination.compression}, {_footer({KEY_TYPES: noted})}"
     values = ", ".join(f"#{n + 1} AS v{n}" for n in range(len(columns)))
     texts = ", ".join(as_text(f"#{n}", key) for n, key in zip(places, keys, strict=True))
     rows = f"SELECT {values}, [{texts}] AS texts, row_number() OVER () AS n FROM ({sql})"

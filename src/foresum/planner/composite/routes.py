@@ -34,6 +34,7 @@ from foresum.planner.composite.scripts import Question, StagePlan
 from foresum.planner.composite.slices import is_never_early, may_be_sliced
 from foresum.planner.compute.computations import plan_of
 from foresum.planner.inputs import Source
+from foresum.tables.doubts import has_figures
 
 T = TypeVar("T")
 
@@ -104,6 +105,8 @@ def nothing_more(*_: object) -> None:
 def choose(engine: Engine, query: Query, of_leaf: OfLeaf[T]) -> Route[T] | Whole:
     """Raises `QueryError` if the query is refused, or `NeedsRows` if stored rows might serve."""
     job, refusal = query.job, None
+    if any(has_figures(each.table.layout) for each in query.tables):
+        scripts.refuse_doubts(query.question)
     if len(query.tables) == 1 and not job.unloads:
         source, kept = query.source, partials.read(query.kept)
         plan = partials.plan_in(source, kept) or _attempt(engine, plan_of, source)

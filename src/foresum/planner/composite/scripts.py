@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from foresum.compiler import Binder, TableFacts, lookup_facts
 from foresum.compiler.binding.binder import stopped_clock
 from foresum.compiler.leaf.compiler import check_targets
+from foresum.compiler.ordering import refuse_doubtful_order
+from foresum.compiler.query import binder_of
 from foresum.compiler.stages.cutter import Script, Stage, blank, cut_up, plans_of
 from foresum.engine import Engine, is_unbound
 from foresum.estimate.composing import StageAnswer, Unbounded, compose, demands_of
@@ -26,7 +28,9 @@ from foresum.model.messages.api import Outline
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.table import Column, Layout, Table
+from foresum.sql.syntax.pivot import Values
 from foresum.sql.syntax.reads import columns_read
+from foresum.tables.doubts import doubts_of
 
 T = TypeVar("T")
 Results = Mapping[str, pa.Table]
@@ -80,6 +84,26 @@ def reads_of(engine: Engine, question: Question) -> ColumnsByTable:
     tables = {name: rows.column_names for name, rows in question.lookups.items()}
     tables |= {name: [c.name for c in layout.columns] for name, layout in question.layouts.items()}
     return columns_read(engine, question.request.sql, tables)
+
+
+def refuse_doubts(question: Question) -> None:
+    """Raises `QueryError` if the query orders text that may be meant as numbers or dates.
+
+    It is judged as it was written, before any route adds orders of its own to break ties.
+    """
+    request, submitted, layouts, lookups = question
+    doubts = {name: list(doubts_of(layout)) for name, layout in layouts.items()}
+    binder, pivots = binder_of(request, layouts, lookups, submitted), list[Values]()
+    for bind in (binder.bind_as_written, binder.bind) if any(doubts.values()) else ():
+        try:
+            while (tree := bind(request.sql, request.params, pivots)).lists_values:
+                pivots.append([None])
+        except QueryError as error:
+            if error.is_unsupported:
+                continue
+            return  # its route will say what is wrong
+        refuse_doubtful_order(tree, doubts)
+        return
 
 
 def plan_stages(engine: Engine, question: Question, results: Results) -> StagePlan:

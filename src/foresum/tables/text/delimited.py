@@ -103,7 +103,7 @@ def _slashed(
 def _figures(
     file: TextFile, shape: Shape, summary: Summary, stated: Mapping[str, str]
 ) -> tuple[Figures, ...]:
-    """Those that a word has kept from being numbers. The usual words for null do not do that."""
+    """The usual words for null do not keep a column from being numbers, and so are not named."""
     places: dict[Route, str] = {
         (column.name,): f"[nullif(trim({file.fields[i]}), '')]"
         for i, column in enumerate(shape.columns)
@@ -114,7 +114,7 @@ def _figures(
         replace(one, words=tuple(filterfalse(re.compile(spelling.NO_VALUE).fullmatch, one.words)))
         for one in file.figures(places)
     )
-    return tuple(one for one in found if one.words)
+    return tuple(one for one in found if one.words or one.width is not None)
 
 
 def _is_like_a_row(file: TextFile, shape: Shape) -> bool:

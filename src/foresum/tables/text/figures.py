@@ -1,6 +1,6 @@
-"""The columns and fields that are text, but hold only numbers and words for a missing number.
+"""The columns and fields that are text, but hold only numbers or dates, and a few words.
 
-Text sorts 900 above 1200. So each file notes such places, and `ambiguity` judges them together.
+Text sorts 900 above 1200. So each file notes such places, and `doubts` judges them together.
 """
 
 import re
@@ -19,22 +19,26 @@ PLACEHOLDER = (
     r"(?i:none|nil|null|undefined|\(null\)|<NA>|nan|[-+]?inf(inity)?)|"
     r"#(DIV/0!|VALUE!|REF!|NUM!|NULL!|NAME\?)"
 )
-IDENTIFIER = re.compile(
-    r"(?:^|[\W_])(?i:u?u?ids?|guid|key|code|zip|postal|phone|sku|version|ver|build|name|string)"
-    r"(?:$|[\W_A-Z])|[a-z](?:Id|ID|Key|Code|Version|Name)s?$|(?i:zipcode|postcode|userid)"
+SYMBOL = r"[^\pL\pN\s.,#@_]"
+GROUPED = r"[1-9]\d?\d?((,\d\d\d?)*,\d{3}|(\.\d{3})+|([ '\x{a0}]\d{3})+)"
+MARKED = rf"{SYMBOL}{{0,2}} ?(0|[1-9]\d*|{GROUPED})([.,]\d+)?[ \x{{a0}}]?{SYMBOL}{{0,2}}"
+"""A number with separators, or with a symbol such as that of a currency."""
+DATE = (
+    r"(\d\d?[-/]\d\d?[-/]\d\d(\d\d)?|\d\d?\.\d\d?\.(19|20)\d\d|\pL{3,9}\.? \d\d?,? \d{4}|"
+    r"\d\d?[- /]\pL{3,9}\.?[- /]\d\d(\d\d)?)(,?[ T:]\d\d?:\d\d.*)?"
 )
-"""A name under which digits are a label, and so rightly text."""
+"""One that does not begin with its year."""
+MOST_WORDS = 3
+"""With more, besides the placeholders, a place is plainly text."""
 FIRST_ROWS = 2048
 MOST_DIGITS = {"BIGINT": 18, "HUGEINT": 38}
 
 
-def is_identifier(route: Route) -> bool:
-    return bool(IDENTIFIER.search(next(key for key in reversed(route) if key is not None)))
-
-
-def may_be_among(*texts: str | None) -> bool:
-    """Whether a column that has these values may have only figures."""
-    return all(t is not None and re.fullmatch(f"{NUMBER}|{PLACEHOLDER}", t.strip()) for t in texts)
+def may_be_among(*ends: str | None) -> bool:
+    """Whether a column is worth a look that has these as its least and greatest values."""
+    return any(
+        end is not None and re.fullmatch(rf"(?s).*\d.*|\W.*|{PLACEHOLDER}", end) for end in ends
+    )
 
 
 def text_places(route: Route, kind: str, values: str = "") -> Iterator[tuple[Route, str]]:
@@ -57,34 +61,50 @@ def text_places(route: Route, kind: str, values: str = "") -> Iterator[tuple[Rou
 
 def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figures, ...]:
     """`places` are as `text_places` gives them. Most are ruled out by the first rows."""
-    is_number, is_word = (
-        f"regexp_full_match(_, {literal(form)})" for form in (NUMBER, PLACEHOLDER)
+    is_number, is_marked, is_date, is_placeholder = (
+        f"regexp_full_match(_, {literal(form)})" for form in (NUMBER, MARKED, DATE, PLACEHOLDER)
     )
-    fits = f"bool_and({is_number} OR {is_word})"
-    first = _for_each(engine, f"(FROM {rows} LIMIT {FIRST_ROWS})", places, f"{fits} IS NOT false")
+    has_digit = r"regexp_matches(_, '\d')"
+    is_figure = f"({is_number} OR {is_marked} OR {is_date})"
+    is_word = f"NOT ({has_digit} OR {is_placeholder})"
+    words = f"approx_count_distinct(_) FILTER ({is_word})"
+    fits = (
+        f"bool_and(NOT {has_digit} OR {is_placeholder} OR {is_figure}) AND "
+        f"{words} <= if(bool_or({has_digit} AND NOT {is_placeholder}), {MOST_WORDS}, 0)"
+    )
+    first = _for_each(engine, f"(FROM {rows} LIMIT {FIRST_ROWS})", places, f"({fits}) IS NOT false")
     places = dict(compress(places.items(), first))
-    digits = f"if({is_number}, if(_[1] = '-', 0, length(regexp_extract(_, '\\d+'))), NULL)"
+    plain = r"if(_[1] = '-', 0, length(regexp_extract(_, '\d+')))"
+    digits = f"CASE WHEN {is_number} THEN {plain} WHEN {is_figure} THEN 0 END"
     facts = (
         f"struct_pack(fits := {fits}, "
         f"width := if(min({digits}) < max({digits}), 0, min({digits})), "
-        f"words := list_sort(list(DISTINCT _) FILTER ({is_word})))"
+        f"words := list_sort(list(DISTINCT _) FILTER ({is_placeholder})), "
+        f"form := CASE WHEN bool_or({is_date}) THEN 'dates' "
+        f"WHEN bool_or({is_marked} AND NOT {is_number}) THEN 'marked' "
+        f"WHEN bool_or({is_word}) THEN 'worded' ELSE '' END)"
     )
     return tuple(
-        Figures(route, own["width"], tuple(own["words"] or ()))
+        Figures(route, own["width"], tuple(own["words"] or ()), own["form"])
         for route, own in zip(places, _for_each(engine, rows, places, facts), strict=True)
         if own["fits"]
     )
 
 
 def number_types(engine: Engine, rows: str, places: Mapping[Route, str]) -> dict[Route, str]:
-    """For places that hold only numbers: a type that keeps them all, or the empty string."""
+    """For places that hold only numbers: a type that keeps them all, or the empty string.
+
+    One that spells a number in two ways, as the versions 16.1 and 16.10 do, is left out.
+    """
     wholes = " ".join(
         f"WHEN bool_and(regexp_full_match(_, '-?\\d{{1,{most}}}') OR _ IS NULL) THEN '{kind}'"
         for kind, most in MOST_DIGITS.items()
     )
     is_rounded = spelling.is_rounded("_", spelling.DECIMAL_POINT)
-    kind = f"CASE {wholes} WHEN bool_or({is_rounded}) THEN '' ELSE 'DOUBLE' END"
-    return dict(zip(places, _for_each(engine, rows, places, kind), strict=True))
+    is_twice = "count(DISTINCT _) > count(DISTINCT TRY_CAST(_ AS DOUBLE))"
+    kind = f"CASE {wholes} WHEN bool_or({is_rounded}) THEN '' WHEN NOT {is_twice} THEN 'DOUBLE' END"
+    found = zip(places, _for_each(engine, rows, places, kind), strict=True)
+    return {route: kind for route, kind in found if kind is not None}
 
 
 def past_double(engine: Engine, rows: str, places: Mapping[Route, str]) -> list[Route]:

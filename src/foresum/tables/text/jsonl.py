@@ -188,7 +188,7 @@ def _with_quoted_numbers(
     rows = reader("jsonl", [str(path)], Shape(columns, dialect))
     texts = (figures.text_places((c.name,), c.type) for c in columns if c.name in unstated)
     noted = figures.find(engine, rows, places := dict(chain(*texts)))
-    plain = (one.route for one in noted if not (one.words or figures.is_identifier(one.route)))
+    plain = (one.route for one in noted if not (one.words or one.form))
     places = {route: places[route] for route in plain if options.quoted_numbers}
     types = figures.number_types(engine, rows, places)
     if route := next((route for route, kind in types.items() if not kind), None):
@@ -196,7 +196,7 @@ def _with_quoted_numbers(
     return (
         tuple(Column(c.name, figures.retyped((c.name,), c.type, types)) for c in columns),
         tuple(one for one in noted if one.route not in types),
-        figures.past_double(engine, rows, places),
+        figures.past_double(engine, rows, {route: places[route] for route in types}),
     )
 
 

@@ -205,7 +205,7 @@ def limited(secured, tmp_path_factory):
     for number in range(3):
         rows = pa.table({"country": ["a", "b"] * 500, "p": range(1000), "pay": range(1000)})
         pq.write_table(rows, source / f"{number}.parquet")
-    table = secured.root.add_table("partly", source, private=True)
+    table = secured.root.add_table("partly", source, private=True, accept_duplicates=True)
     table.wait()
     secured.root.grant(table, "bob", columns=["country", "p"])
     with secured.connect(secured.token("bob")) as bob:

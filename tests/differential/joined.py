@@ -154,7 +154,7 @@ def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
                 ballast = pa.array([random.randbytes(size) for _ in range(len(rows))], pa.binary())
                 path = Path(folder, name, f"{number}.parquet")
                 pq.write_table(rows.append_column("ballast", ballast), path)
-            db.add_table(f"all_{name}", Path(folder, name), samples=False)
+            db.add_table(f"all_{name}", Path(folder, name), samples=False, accept_duplicates=True)
             db.submit(f"CREATE VIEW {name} AS SELECT * EXCLUDE (ballast) FROM all_{name}").result()
         for name, rows in lookups.items():
             db.upload(name, rows)

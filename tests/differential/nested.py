@@ -98,7 +98,7 @@ def on_a_cluster(folder: Path, lookups: dict[str, pa.Table]) -> Iterator[Ask]:
                 rows = pq.read_table(path)
                 ballast = [random.randbytes(50_000).hex() for _ in range(len(rows))]
                 pq.write_table(rows.append_column("ballast", [ballast]), path)
-            db.add_table(f"all_{name}", folder / name, samples=False)
+            db.add_table(f"all_{name}", folder / name, samples=False, accept_duplicates=True)
             db.submit(f"CREATE VIEW {name} AS SELECT * EXCLUDE (ballast) FROM all_{name}").result()
         for name, rows in lookups.items():
             db.upload(name, rows)

@@ -80,7 +80,7 @@ def test_a_restore_that_an_earlier_release_gave_up_holds_up_no_purge(tmp_path):
 def test_a_restored_cluster_knows_which_workers_are_absent(tmp_path):
     for worker in "old/worker-0", "old/worker-1", "new/worker-0":
         (folder := tmp_path / worker / "chunks/logs").mkdir(parents=True)
-        pq.write_table(ONE, folder / f"{worker[-1]}.parquet")
+        pq.write_table(pa.table({"x": [int(worker[-1])]}), folder / f"{worker[-1]}.parquet")
     with started(tmp_path / "old", workers=2) as (cluster, _), patient(cluster) as db:
         db.add_table("logs", "workers:logs", samples=False)
         operate.backup(cluster.config, tmp_path / "backup.tar")

@@ -224,7 +224,7 @@ def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool, recwarn):
     for number in range(6):
         pool.put([3], f"{number}.parquet", x=np.arange(1000))
     pool.put([0], "away.parquet", x=np.arange(1000))
-    pool.add(copies=1)
+    pool.add(copies=1, accept_duplicates=True)
     pool.lose(0, with_disk=False)
     job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", reuse=False)
     eventually(lambda: job.refresh().version and len(job.snapshot().chunks.scanned) == 6)

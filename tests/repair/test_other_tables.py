@@ -69,8 +69,8 @@ def test_a_replacement_does_not_give_up_lost_files_unasked(pool, pinned):
 
 
 def test_nor_on_a_shared_path(pool, tmp_path):
-    for folder in "disk", "other":
-        rig.write(tmp_path / "t" / folder / "a.parquet", {"x": [1]})
+    for folder, x in ("disk", 2), ("other", 1):
+        rig.write(tmp_path / "t" / folder / "a.parquet", {"x": [x]})
     pool.db.add_table(pool.name, tmp_path / "t", samples=False)
     (tmp_path / "t/disk").rename(tmp_path / "unmounted")
     (tmp_path / "t/disk").mkdir()

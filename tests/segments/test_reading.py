@@ -117,7 +117,8 @@ def test_keys_keep_their_numbers_as_more_spans_are_opened(tmp_path):
 
 def test_a_segment_that_another_job_opened_is_not_touched(tmp_path):
     for number in range(2):
-        pq.write_table(pa.table({"s": ["a", "b", None] * 9}), tmp_path / f"{number}.parquet")
+        rows = pa.table({"s": ["a", "b", None] * (9 + number)})
+        pq.write_table(rows, tmp_path / f"{number}.parquet")
     events = Sharded(tmp_path, span_chunks=1)
     events.compare("SELECT count(s) FROM events")  # which opens no dictionary
     events.place = events.table.layout, events.table.chunks[1:]

@@ -131,7 +131,7 @@ def test_json_lines_are_sampled_and_exact(db, tmp_path):
     )
     for number in range(2):
         (tmp_path / f"{number}.jsonl").write_text("".join(line % (n, n % 2) for n in range(30_000)))
-    assert db.add_table("lines", tmp_path).wait().info.problem == ""
+    assert db.add_table("lines", tmp_path, accept_duplicates=True).wait().info.problem == ""
     job = db.submit("SELECT geo.city AS city, sum(x) AS x FROM lines GROUP BY 1 ORDER BY 1")
     sums = [2 * sum(range(first, 30_000, 2)) for first in (0, 1)]
     assert job.result().to_pydict() == {"city": ["c0", "c1"], "x": sums}

@@ -79,7 +79,9 @@ def test_an_upgrade_drops_the_rounded_times(tmp_path, monkeypatch):
         patch.setenv("PYTHONPATH", str(Path(__file__).parent / "rounding"), os.pathsep)
         with foresum.LocalCluster(tmp_path / "c", workers=1) as up, foresum.connect(up.url) as db:
             db.add_table("facts", write(tmp_path / "facts.parquet", {"x": range(1_000_000)}))
-            db.add_table("t", tmp_path / "t", types={"ts": "TIMESTAMP_S"}).wait()
+            db.add_table(
+                "t", tmp_path / "t", types={"ts": "TIMESTAMP_S"}, accept_duplicates=True
+            ).wait()
             assert days(db) == {2}
     with foresum.LocalCluster(tmp_path / "c", workers=1) as up, foresum.connect(up.url) as db:
         assert days(db) == {1}

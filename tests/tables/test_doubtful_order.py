@@ -113,7 +113,6 @@ def log(engine, tmp_path_factory):
         "SELECT count(*) FROM t JOIN l ON t.x < l.x",
         "SELECT count(*) FROM l WHERE x > ANY (SELECT x FROM t)",
         "SELECT count(*) FROM t WHERE EXISTS (FROM l WHERE l.x > t.x)",
-        "PIVOT (SELECT n, day, x FROM t) ON day USING max(x)",
     ],
 )
 def test_each_way_to_order_it_is_refused(log, sql):
@@ -172,4 +171,6 @@ def test_a_log_goes_on_answering_when_a_field_comes_into_doubt(db, tmp_path):
     assert db.submit("SELECT sum(price) FROM bids").result()[0].to_pylist() == [7]
     with pytest.raises(foresum.QueryError, match=r"(?s)orders device\.osv.*`quoted_numbers`"):
         db.submit(latest).result()
+    with pytest.raises(foresum.QueryError, match="orders device"):
+        db.submit("PIVOT (SELECT price, device.osv FROM bids) ON price USING max(osv)").result()
     table.drop()

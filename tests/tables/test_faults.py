@@ -18,7 +18,7 @@ def victim(request, tmp_path, monkeypatch):
     """The second of two files. A large one is hashed only at its ends."""
     if request.param == "large":
         monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
-    write(tmp_path / "0.parquet", {"x": range(ROWS)}, **PLAIN)
+    write(tmp_path / "0.parquet", {"x": range(ROWS)[::-1]}, **PLAIN)
     return write(tmp_path / "1.parquet", {"x": range(ROWS)}, **PLAIN)
 
 

@@ -242,7 +242,9 @@ def test_an_upgrade_drops_all_that_was_derived_from_a_misreading(tmp_path, monke
         patch.setenv("PYTHONPATH", str(Path(__file__).parent / "escaping"), os.pathsep)
         with foresum.LocalCluster(tmp_path / "c", workers=1) as up, foresum.connect(up.url) as db:
             db.add_table("facts", write(tmp_path / "facts.parquet", {"x": range(100_000)}))
-            db.add_table("t", tmp_path / "t", types={"city": "VARCHAR"}, pinned=True).wait()
+            db.add_table(
+                "t", tmp_path / "t", types={"city": "VARCHAR"}, pinned=True, accept_duplicates=True
+            ).wait()
     write(tmp_path / "t/late.parquet", {"city": [b"Oslo"]})
     with foresum.LocalCluster(tmp_path / "c", workers=1) as up, foresum.connect(up.url) as db:
         assert cities(db) == ({"Zürich"}, ["Zürich"])

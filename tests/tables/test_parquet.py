@@ -190,7 +190,7 @@ def test_columns_may_have_the_names_of_duckdbs_virtual_ones(engine, tmp_path):
     for number in range(2):
         columns = {"file_index": [50, 60], "file_row_number": [70, 80]}
         write(tmp_path / f"{number}.parquet", columns, row_group_size=1)
-    table = add(engine, tmp_path)
+    table = add(engine, tmp_path, accept_duplicates=True)
     sql = "SELECT _chunk, sum(file_index + file_row_number) FROM t GROUP BY 1 ORDER BY 1"
     assert table.summaries["blocks"].to_pylist() == [1, 1]
     assert ask(engine, table, sql) == [(0, 260), (1, 260)]
@@ -206,7 +206,7 @@ def test_a_reserved_column_name_is_refused(engine, tmp_path):
 def test_clean_files_are_one_scan_with_projection_and_filter_pushed_down(engine, tmp_path):
     for number in range(3):
         write(tmp_path / f"{number}.parquet", {"wanted": [1, 9], "key": [2, 8], "unused": [3, 7]})
-    table = add(engine, tmp_path)
+    table = add(engine, tmp_path, accept_duplicates=True)
     with SOURCE.open(engine, table.layout, table.chunks, list(types(table))) as rows:
         explained = engine.query(
             f"EXPLAIN (FORMAT json) SELECT sum(wanted) FROM {rows.sql} WHERE key = 2"

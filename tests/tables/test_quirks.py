@@ -59,7 +59,7 @@ def test_a_writer_known_for_wrong_statistics_is_not_believed(engine, tmp_path, w
         path = write(tmp_path / f"{name}.parquet", {"x": [1000, 1001, 70_000]}, row_group_size=3)
         claim(path, 70_000, 1001)
         claim_writer(path, writer)
-    table = add(engine, tmp_path)
+    table = add(engine, tmp_path, accept_duplicates=True)
     assert not table.layout.is_plain(0, ["x"])
     assert summary(table, "max", "x") == summary(table, "nulls", "x") == [None, None]
     assert count(engine, table, "x > 2000") == 2

@@ -137,7 +137,7 @@ def test_no_version_has_neither_the_old_rows_nor_the_new(db, name, tmp_path):
 
 def test_a_file_with_no_footer_yet_holds_up_no_deletion(db, name, tmp_path):
     for number in range(2):
-        put(tmp_path / f"{number}.parquet", x=[1])
+        put(tmp_path / f"{number}.parquet", x=[number])
     db.add_table(name, tmp_path, samples=False)
     with (tmp_path / "2.parquet").open("wb", buffering=0) as file:
         file.write(b"PAR1")

@@ -149,8 +149,8 @@ def test_large_copies_that_differ_in_their_middle_make_no_chunk(engine, disks, m
 
 
 def test_a_file_that_is_half_rewritten_keeps_its_old_chunk(engine, tmp_path):
-    for name in "ab":
-        write(tmp_path / f"{name}.parquet", {"x": [1]})
+    for number, name in enumerate("ab"):
+        write(tmp_path / f"{name}.parquet", {"x": [number]})
     before = add(engine, tmp_path)
     (tmp_path / "a.parquet").write_bytes(b"PAR1")
     write(tmp_path / "c.parquet", {"x": [2]})

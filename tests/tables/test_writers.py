@@ -218,7 +218,7 @@ def test_a_refresh_names_the_only_file_if_it_is_rewritten_with_a_dash(shared_clu
     with foresum.connect(shared_cluster.url) as db:
         table = db.add_table("dashed", path, samples=False, pinned=True)
         path.write_text("k,x\n1,9\n2,-\n")
-        with pytest.raises(TableError, match=r"x has numbers, but also '-' in .*a\.csv.*`nulls`"):
+        with pytest.raises(TableError, match=r"x is VARCHAR in .*a\.csv.*into text.*`nulls`"):
             table.refresh()
         path.write_text("k,x\n1,9\n2,many\n")
         with pytest.raises(TableError, match=r"a\.csv.*never turns BIGINT into text"):

@@ -236,8 +236,8 @@ def _unified(
 
 def stays_typed(kind: str) -> str:
     return (
-        f"a refresh never turns {kind} into text. Correct the values or, if the column is meant "
-        "to be text, add the table again with `replace`"
+        f"a refresh never turns {kind} into text. Correct the values, or add the table again with "
+        "`replace`: with `nulls` for words that mean null, or as it is if the column is text"
     )
 
 

@@ -83,7 +83,8 @@ class Names:
         view, id = self._view, asker.folder.encode()
         for key in [key for key in keys_under(view, NAMES) if id in view[key].value]:
             old, former = decode(view[key].value, Binding), key.removeprefix(NAMES)
-            is_own = old.folder == asker.folder and await self._is_holder(former)
+            is_own = old.folder == asker.folder and former != name  # as another may just have bound
+            is_own = is_own and await self._is_holder(former)
             if is_own and not await self._answers(former, old, asker, RETURN_SECONDS):
                 raise Refused(
                     f"this worker cannot be {name}, as its folder is that of {former}, under which "

@@ -113,6 +113,16 @@ def test_a_table_that_was_added_from_its_copy_is_named(shared, tmp_path):
     assert db.last_purge("people").is_clean
 
 
+def test_the_partition_of_a_file_that_was_set_aside_is_forgotten(shared, tmp_path):
+    cluster, db, _ = shared
+    for number, who in enumerate(["zz.hidd3n", "bob"]):
+        put(tmp_path / f"t/who={who}/a.parquet", [str(number)])
+    db.add_table("parted", tmp_path / "t", samples=False).refresh(set_aside="**/*zz.hidd3n/*")
+    shutil.rmtree(tmp_path / "t/who=zz.hidd3n")
+    assert purge(db, "parted").is_clean
+    assert not [p for p in files_with("zz.hidd3n", cluster.folder) if not p.endswith(".log")]
+
+
 def test_labels_go_with_the_jobs_on_the_table(shared):
     _, db, _ = shared
     for name in "asked", "unasked":

@@ -104,4 +104,4 @@ def test_a_file_at_fault_makes_only_its_own_partition_stale(tmp_path):
         db = foresum.connect(cluster.url)
         answer = db.submit("SELECT sum(x) FROM t").wait_exact(60)
         assert answer.values[0][0].as_py() == 11 and "day=2/a.csv" in answer.stale[0]
-        assert total(db, "(FROM t WHERE day = 1)") == 10
+        assert db.submit("SELECT sum(x) FROM t WHERE day = 1").result(60)[0][0].as_py() == 10

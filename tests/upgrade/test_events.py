@@ -34,3 +34,11 @@ def test_the_benchmarks_jobs_are_right_and_lists_are_held_to_their_types():
         options = {"types": {"t": "VARCHAR[]"}, "forget_absent": True}
         db.add_table("unfitting", "workers:unfitting", samples=False, **options)
         assert db.submit("SELECT t FROM unfitting WHERE k = 2").result(90)[0][0].as_py()[1] == "b"
+
+
+@pytest.mark.xfail(raises=foresum.TableError, reason="a replacement cannot take over replicas")
+@pytest.mark.parametrize("release", ["events-5"], indirect=True)
+def test_an_option_can_be_stated_for_a_file_that_has_only_replicas_with_no_drop():
+    with foresum.LocalCluster("one", workers=2, planners=1) as cluster:
+        options = {"types": {"t": "VARCHAR[]"}, "forget_absent": True, "replace": True}
+        foresum.connect(cluster.url).add_table("unfitting", "workers:unfitting", **options)

@@ -15,7 +15,7 @@ from foresum.ledger.sqlite import SqliteLedger
 from foresum.model.catalog.entry import Entry, key_of
 from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.job import Job, Progress, Request
-from tests.upgrade.make import TOTALS
+from tests.upgrade.make import MADE, TOTALS
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*new version")
 JOINED = "SELECT count(*) FROM hidden, headless"
@@ -79,3 +79,13 @@ def test_it_reads_an_upload_as_a_new_job_would():
     asyncio.run(leave_running(questions, Entry(name="tagged", lookup=blob, rows=1)))
     with foresum.LocalCluster("misread", workers=1, planners=1) as cluster:
         assert foresum.connect(cluster.url).job("tagged").result(60)[0].to_pylist() == ["blue"]
+
+
+@pytest.mark.parametrize("release", ["format-4"], indirect=True)
+def test_the_table_that_it_makes_has_origins():
+    with foresum.LocalCluster("one", workers=2, planners=1) as cluster:
+        db = foresum.connect(cluster.url)
+        [job] = [each for each in db.jobs() if each.request.sql == MADE]
+        job.wait_exact(60)
+        job.delete()
+        assert "made" in db.purge("own").made_tables

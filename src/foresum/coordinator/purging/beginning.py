@@ -50,6 +50,7 @@ from foresum.model.table import Chunk, Table
 from foresum.synopses.census import census
 from foresum.tables import SHARED, ambiguity
 from foresum.tables.erased import NONE, digests_in, without_deleted_values
+from foresum.tables.sources.mounts import folder_of, with_parents
 
 JUST_REMOVED = "(files that have just left the table)"
 
@@ -263,9 +264,10 @@ class Beginning:
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
         unseen, table = unseen | _without_originals(table, places), without_deleted_values(table)
-        if places.unmounted or places.forgotten:  # which are now bars
-            places = replace(places, unmounted={}, forgotten=[])
-            old = replace(old, places=await self.entries.store(places))
+        folders = await asyncio.to_thread(_folders_in_use, table, places)
+        bare = replace(places, folders=folders, unmounted={}, forgotten=[])  # which are now bars
+        if bare != places:
+            old = replace(old, places=await self.entries.store(bare))
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries
         )
@@ -320,6 +322,16 @@ def _names_in(job: Job) -> Iterable[str]:
 def _absent(entry: Entry, table: Table, places: SourceState) -> frozenset[str]:
     """The holders that its last refresh could not list."""
     return frozenset(expected(entry.source, table, places).difference(places.listed))
+
+
+def _folders_in_use(table: Table, places: SourceState) -> dict[str, dict[str, int]]:
+    """A partition's name is a value. It stays noted after a file that never counted has gone."""
+    paths = chain(table.by_path, *places.pending.values(), *places.lost.values())
+    used = set(with_parents(map(folder_of, paths)))
+    return {
+        holder: {folder: id for folder, id in own.items() if "=" not in folder or folder in used}
+        for holder, own in places.folders.items()
+    }
 
 
 def _without_originals(table: Table, places: SourceState) -> ChunkSet:

@@ -235,7 +235,7 @@ def _blank(receipt: Receipt, table: str) -> Receipt:
     if entry and key_of(entry.name) == key_of(table):
         entry = replace(entry, warnings=(), drift=(0, ""), view=None, made_from=())
         entry = replace(entry, problem=None, delay=None, refresh_problem=None)
-        entry = replace(entry, large_keys={}, others_keys={})
+        entry = replace(entry, large_keys={}, others_keys={}, aside=(0, ""))
     elif entry and entry.view:
         entry = replace(entry, view=replace(entry.view, columns={}))
     elif entry:

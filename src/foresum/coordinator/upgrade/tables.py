@@ -17,18 +17,17 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
-from math import inf
 
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.files import remedies
-from foresum.coordinator.files.freshness import FRESH_SECONDS
+from foresum.coordinator.files.listings import as_listings
 from foresum.coordinator.files.refresher import OF_A_VERSION, Refresher
 from foresum.coordinator.files.source_state import expected
 from foresum.coordinator.upgrade import lakes, reassembly, uploads
 from foresum.coordinator.upgrade.inspections import Found, Inspections
-from foresum.model.catalog.entry import Entry
+from foresum.model.catalog.entry import Entry, SourceState
 from foresum.model.errors import Error, NotFound, TableError, Unavailable
 from foresum.model.table import READER_EDITION, Table
 from foresum.synopses.lifecycle import trusted
@@ -53,8 +52,6 @@ class _Upgrade:
     retry: asyncio.Task[None] | None = None
     """It makes the attempts that no job asks for."""
     began: float = field(default_factory=time.monotonic)
-    checked: tuple[int, float, float] = (0, -inf, 0.0)
-    """The `surveys` that its last refresh left, and when that began, by both clocks."""
 
 
 class Upgrades:
@@ -80,7 +77,7 @@ class Upgrades:
                 error = attempt.exception()
                 has_waited = time.monotonic() - upgrade.began > RETRY_SECONDS  # for late workers
                 is_fault = isinstance(error, TableError | Unavailable if has_waited else TableError)
-                if is_fault and (rest := await self._without_faults(entry, upgrade)):
+                if is_fault and (rest := await self._without_faults(entry, upgrade.inspections)):
                     return replace(rest, refresh_problem=str(error))
                 attempt.result()
         return entry
@@ -161,10 +158,7 @@ class Upgrades:
                     raise
                 refreshed.append(entry.table)
                 with suppress(Error):  # the first error names the file
-                    began = time.monotonic(), time.time()
                     await self._refresher.refresh(entry.name)
-                    surveys = (await self._entries.require(entry.name))[0].surveys
-                    self._upgrade_of(entry).checked = surveys, *began
 
     async def _with_remedies(self, entry: Entry, error: str) -> str:
         """A busy table's problem may name only new files, and not the lost ones that hold it up."""
@@ -180,12 +174,11 @@ class Upgrades:
             return
         await self._commit(entry, before, await self._inspected(entry, before, inspections))
 
-    async def _without_faults(self, entry: Entry, upgrade: _Upgrade) -> Entry | None:
+    async def _without_faults(self, entry: Entry, inspections: Inspections) -> Entry | None:
         """It is not committed, so a file that comes back is inspected before it counts.
 
-        A job that rules out the faulty files is fresh, if a look has just found nothing else.
+        A job is fresh if it rules out the faulty files, and any that have changed.
         """
-        inspections = upgrade.inspections
         with suppress(TableError, Unavailable):
             places, table = await self._refresher.places(entry), await self._refresher.table(entry)
             rest = reassembly.without_paths(table, set(chain(*places.lost.values())))
@@ -207,14 +200,27 @@ class Upgrades:
             own = await self._refresher.with_table(replace(entry, table=None), rest)
             for blob in filter(None, (own.table, own.lookup)):
                 await self._entries.write_out(blob)
-            surveys, began, checked = upgrade.checked
-            is_recent = time.monotonic() - began < (entry.max_age or FRESH_SECONDS) - 1
-            is_seen = expected(entry.source, table, places) <= set(places.listed)
-            if surveys == entry.surveys and is_recent and is_seen and not entry.refresh_problem:
-                by_folder = {path.rpartition("/")[0]: path for path in faulty}
-                return replace(own, disputed=tuple(by_folder.values()), checked=checked)
-            return own
+            checked = time.time()
+            if (changed := await self._changed(entry, table, places)) is None:
+                return own
+            by_folder = {path.rpartition("/")[0]: path for path in faulty | changed}
+            return replace(own, disputed=tuple(by_folder.values()), checked=checked)
         return None
+
+    async def _changed(self, entry: Entry, table: Table, places: SourceState) -> set[str] | None:
+        """The paths at which its source now differs. None if some of that cannot be seen."""
+        looker = self._refresher.looker
+        holders = {*looker.holders(entry.source), *expected(entry.source, table, places)}
+        looks = await looker.look(entry.source, SourceState(), holders, is_thorough=True)
+        if looks.failed or any(seen.doubt for seen in looks.seen.values()):
+            return None
+
+        def compare() -> set[str]:
+            held = {(h, file) for h, files in as_listings(table).items() for file in files}
+            now = {(holder, file) for holder, seen in looks.seen.items() for file in seen.files}
+            return {file.path for _, file in held ^ now}
+
+        return await asyncio.to_thread(compare)
 
     async def _found(
         self, entry: Entry, before: Table, inspections: Inspections

@@ -99,6 +99,7 @@ class Trial:
     def _expression(self, kind):
         forms = OF_NUMBERS if kind in NUMERIC else OF_MOMENTS if kind in MOMENTS else ["{}"]
         sql = self._random.choice(forms).format(f"c{TYPES.index(kind)}")
+        sql = sql.replace("sum", "max") if kind == "real" else sql  # Postgres's turns on the order
         return sql, "numeric(8, 2)" if sql.startswith(("extract", "date_part")) else kind
 
     def _declared(self, kinds):

@@ -160,3 +160,13 @@ def test_a_rollback_closes_the_cursors_that_came_after_its_savepoint(db, pg):
 def test_a_transaction_that_has_read_stays_read_only(pg):
     with pytest.raises(errors.ActiveSqlTransaction):
         pg.execute("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE")
+
+
+def test_a_view_of_columns_that_are_granted_is_in_the_snapshot_too(cluster, db):
+    run(db, "CREATE TABLE t AS SELECT 1 AS x, 2 AS hidden")
+    run(db, "CREATE VIEW v AS SELECT * FROM t")
+    db.grant("t", "bob", columns=["x"])
+    db.grant("v", "bob")
+    with psycopg.connect(cluster.postgres_url, user="bob", autocommit=True) as bob:
+        bob.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        assert value(bob, "SELECT x FROM v") == 1

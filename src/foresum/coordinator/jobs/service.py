@@ -125,10 +125,7 @@ class Jobs:
     async def versions(self, ask: GetVersions) -> dict[str, str]:
         if ask.job:
             return versions_read((await self.status(ask.job)).job, self._catalog.access.entry)
-        await self._store.mirror.sync()
-        return {
-            each.name.lower(): version_of(each) for each in self._catalog.access.tables(ask.caller)
-        }
+        return {each.name.lower(): version_of(each) for each in await self._catalog.entries.all()}
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         return await self._submits.describe(caller, request, is_listed)

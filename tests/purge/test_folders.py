@@ -117,7 +117,7 @@ def test_the_partition_of_a_file_that_was_set_aside_is_forgotten(shared, tmp_pat
     cluster, db, _ = shared
     for number, who in enumerate(["zz.hidd3n", "bob"]):
         put(tmp_path / f"t/who={who}/a.parquet", [str(number)])
-    db.add_table("parted", tmp_path / "t", samples=False).refresh(set_aside="**/*zz.hidd3n/*")
+    db.add_table("parted", tmp_path / "t", samples=False).refresh(set_aside="**/who=zz.hidd3n/*")
     shutil.rmtree(tmp_path / "t/who=zz.hidd3n")
     assert purge(db, "parted").is_clean
     assert not [p for p in files_with("zz.hidd3n", cluster.folder) if not p.endswith(".log")]

@@ -87,7 +87,7 @@ def test_a_purge_that_is_not_clean_fails(cluster, db):
     env = {"FORESUM_URL": cluster.url}
     db.upload("first", ROWS)
     db.submit("CREATE TABLE second AS FROM first").result(60)
-    assert (status("first"), status("first", "--status")) == (1, 0)
+    assert (status("first"), status("first", "--status")) == (1, 1)
     db.table("second").drop()
     assert status("second") == 0 and db.last_purge("first").is_clean
 

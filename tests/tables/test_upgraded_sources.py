@@ -89,7 +89,8 @@ def test_a_file_that_has_changed_holds_up_only_a_pinned_table_and_until_a_refres
         db = foresum.connect(cluster.url)
         assert total(db, "followed") == 101
         with pytest.raises(foresum.TableError, match=r"older release.*b\.csv has changed.*pinned"):
-            total(db, "t")
+            db.submit("SELECT sum(x) FROM t").result(90)
+        assert total(db, "t") == 1
         db.table("t").refresh()
         assert total(db, "t") == 101
 

@@ -136,6 +136,13 @@ def test_a_backup_copies_what_is_new_or_damaged_and_fails_for_a_lost_file(tmp_pa
             assert len(copies(tmp_path)) == left
 
 
+def test_a_client_that_has_seen_more_versions_than_a_restored_job_has_is_told(db):
+    last = (job := db.submit("SELECT 1")).wait_exact(60).version
+    assert list(job.snapshots(after=last)) == []
+    with pytest.raises(foresum.Error, match="follow the job again"):
+        list(job.snapshots(after=last + 1))
+
+
 def test_workers_need_not_share_the_backups_folder(tmp_path, monkeypatch):
     call, relayed = operate.AnyCoordinator.call, set()
 

@@ -202,11 +202,13 @@ def test_files_cannot_be_kept_for_less_than_no_time(hours):
         Limits(kept_files_hours=hours)
 
 
-@pytest.mark.parametrize("doubt", ["a restore", "lost metadata", "another volume"])
-async def test_nothing_goes_while_it_is_not_known_what_is_needed(rig, doubt):
+@pytest.mark.parametrize("doubt", ["a restore", "lost metadata", "no listing", "another volume"])
+async def test_nothing_goes_while_it_is_not_known_what_is_needed(rig, doubt, monkeypatch):
     if doubt == "a restore":
         rig.put("t", None)
         rig.view[CLOSED] = Record(b"", 1)
+    elif doubt == "no listing":
+        monkeypatch.setattr(f"{__name__}.list_folder", lambda _: {})
     elif doubt == "lost metadata":
         Path(rig.source).unlink()
     else:

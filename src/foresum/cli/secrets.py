@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from foresum.cli.options import FOLDER, POSITIVE
+from foresum.cli.options import FOLDER
 
 
 @click.command()
@@ -31,7 +31,9 @@ def certificates(folder: Path, hosts: tuple[str, ...], days: int) -> None:
 @click.option("--operator", is_flag=True, help="May manage tables, nodes and everyone's jobs.")
 @click.option("--group", "groups", multiple=True, help="One that USER is in. May be repeated.")
 @click.option("--url", help="Have this cluster list it now, and not only once it is used.")
-@click.option("--days", type=POSITIVE, default=90, show_default=True)
+@click.option(
+    "--days", type=click.FloatRange(0, 36_500, min_open=True), default=90, show_default=True
+)
 def token(
     user: str,
     certificates: Path,

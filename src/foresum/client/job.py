@@ -199,6 +199,11 @@ class Job:
                 yield self._accept(update.manifest, update.is_whole)
                 if update.manifest.exact:
                     return
+            if progress.state == "exact" and after > progress.version:
+                raise Error(
+                    f"job {self.id} became exact at version {progress.version}, before {after}. "
+                    "If the cluster has been restored, follow the job again from the start"
+                )
             if progress.state == "failed" and after >= progress.version:
                 raise self.why_stopped()
             if progress.state != "running" and after >= progress.version:

@@ -270,7 +270,7 @@ async def _load(
     for id in dumped.blobs:  # the cluster is not touched until all is known to be whole
         blob(id)
     tables = await written_tables(dumped, get)
-    place = backup_files.place_of(path, files or dumped.files_place or BESIDE)
+    place = backup_files.place_of(path.resolve(), files or dumped.files_place or BESIDE)
     with closing(AnyCoordinator(config)) as cluster:
         loader = Loader(place, dumped.files)
         if config.outputs:

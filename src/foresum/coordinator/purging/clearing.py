@@ -160,7 +160,8 @@ def note_leftovers(
     own = {path: each for path, each in (own | outcomes).items() if each}
     if old.coordinators:  # one that is at it now would strike itself off early
         own |= {path: was[path] for path in outputs}
-    tables = {name for each in own.values() for name in each.tables if purge_key(name) != key}
+    looked = filter(None, outcomes.values())
+    tables = {name for each in looked for name in each.tables if purge_key(name) != key}
     keys = (purge_key(name) for name in tables if purge_key(name) in view)
     noted = old.noted | {each: max(purge_of(view, each).rank, old.rank) for each in keys}
     new = replace(old, leftovers=own, made=tuple(sorted({*old.made, *tables})), noted=noted)

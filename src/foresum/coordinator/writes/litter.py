@@ -157,9 +157,12 @@ class Litter:
         return await self._sweep(replace(folder, is_restored=False), 0.0)
 
     async def contents(self, path: str, volume: str) -> Contents:
-        link, view = self._link(), self._view
+        link, view, before = self._link(), self._view, _metadata(self.owners(path))
         sizes = await link.call(ListFolder(path, volume), dict[str, int], CALL_SECONDS)
         await self._store.mirror.sync()
+        for source in set(before).intersection(_metadata(self.owners(path))):
+            if source.startswith(f"{path}/") and source not in sizes:  # so it may lack others too
+                raise Unavailable(f"its listing lacks {source}")
         if CLOSED in view:  # a restore has yet to load some entries
             raise Unavailable("a restore has not ended")
         stagings = (decode(view[each].value, Staging) for each in keys_under(view, STAGINGS))

@@ -1,9 +1,12 @@
 """A replicated folder gives way to an empty one, by a user's own hand."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
+import foresum
 from faults.inject import paused
 from foresum.tables.sources import mounts
 from tests.repair import rig
@@ -90,5 +93,23 @@ def test_a_tree_that_is_swapped_in_with_an_empty_folder_leaves_a_doubt(pool, tmp
     with paused(pool.workers[0].pids):
         pool.path(0, "").rename(tmp_path / "old")
         (tmp_path / "new").rename(pool.path(0, ""))
+    table.refresh()
+    assert DOUBT in str(pool.total())
+
+
+def test_a_replica_that_is_named_only_afterwards_counts_in_doubt_too(pool, tmp_path):
+    (hold := Path(os.environ["PHASES"], "unnamed")).touch()
+    try:
+        pool.put([0], "current/a.parquet", x=[1])
+        pool.put([1], "b.parquet", x=[10])
+        table = pool.add(copies=2)
+        eventually(lambda: len(pool.replicated()) == 2)
+        with paused(pool.workers[0].pids):
+            rotate(pool, tmp_path / "old")
+        with pytest.raises(foresum.TableError, match="is lost"):
+            table.refresh()
+    finally:
+        hold.unlink()
+    pool.heal()
     table.refresh()
     assert DOUBT in str(pool.total())

@@ -2,8 +2,16 @@
 
 import subprocess
 import sys
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 
 from foresum.cluster.local import CONFIG
+from foresum.coordinator.pool.workers import NAMES
+from foresum.coordinator.worker_names import Binding, Names
+from foresum.model.codec import encode
+from foresum.model.errors import Refused
+from foresum.model.machine import Tenancy
 from foresum.tables import list_files
 from tests.repair import rig
 
@@ -27,3 +35,11 @@ def test_it_cannot_take_another_name_while_a_table_has_its_files(pool):
     command = [sys.executable, "-m", "foresum", "worker", *words, "--name", "renamed"]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
     assert ended.returncode and "Give --name worker-0" in ended.stderr
+
+
+async def test_it_keeps_a_name_that_another_coordinator_has_just_given_it():
+    records = {NAMES + "w": Mock(value=encode(Binding("folder", "/w")))}
+    names = Names(Mock(mirror=Mock(records=records)), Mock(live={}), AsyncMock(return_value=True))
+    await names._require_unnamed("w", asker := Tenancy("folder", "/w", "process", False))
+    with pytest.raises(Refused, match="Give --name w"):
+        await names._require_unnamed("other", asker)

@@ -180,6 +180,11 @@ class Evidence:
         known = self.former.get(holder, {}).get(file.path)
         return known is not None and known.is_like(file)
 
+    def is_remade(self, holder: str, path: str) -> bool:
+        """Whether an original went only with its folder. A replica may be named after that."""
+        is_known = path in self.places.lost.get(holder, ())
+        return path in (self.places.remade if is_known else self.checked.remade).get(holder, ())
+
     def why_missing(self, holder: str, path: str) -> str | None:
         """As in `SourceState.lost`, if that is to be remembered while the original is named."""
         known = self.places.lost.get(holder, {}).get(path)
@@ -268,11 +273,8 @@ class Evidence:
             is_lost = known or is_missed or path in checked.lost.get(holder, ())
             if holder == SHARED:
                 return "overwritten" if new else "lost" if is_lost else "deleted"
-            is_remade = path in checked.remade.get(holder, ())
-            is_remade = (
-                is_remade and len(self.table.by_path[path].holders) > 1
-            )  # or else it is lost
-            is_unsure = known == UNWITNESSED if known else is_remade
+            has_others = len(self.table.by_path[path].holders) > 1  # or else it is lost
+            is_unsure = known == UNWITNESSED or (has_others and self.is_remade(holder, path))
             return "lost" if is_lost and not is_unsure else "vanished"
 
         for path, fates in self.fates.items():

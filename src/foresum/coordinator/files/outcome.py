@@ -143,6 +143,8 @@ class Outcome:
             given_up=former_homes.noted(old, self._before, after, *self._homes(), seen),
             drained=source_state.still_drained(evidence.workers, new),
         )
+        remade = {h: [p for p in at if evidence.is_remade(h, p)] for h, at in new.lost.items()}
+        new = replace(new, remade={holder: sorted(own) for holder, own in remade.items() if own})
         new = self._with_aside(new, after)
         ignored = {
             (holder, path)

@@ -146,6 +146,8 @@ class SourceState(Struct, frozen=True):
     """By holder, the paths of the copies in `aside` that have gone with no witness."""
     unwatched: list[str] = []
     """The holders that have not been listed since the table was announced. None is a witness."""
+    remade: dict[str, list[str]] = {}
+    """By holder, those of the `lost` paths whose folder only gave way to an empty one."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):

@@ -367,3 +367,9 @@ def test_durations_are_refused_if_they_would_lose_nanoseconds(db):
             db.upload("fine", pa.table({"x": column}))
     frame = {"x": pa.array([1000, None, -2000], pa.duration("ns"))}
     assert answer(db, frame, "SELECT count(DISTINCT x) FROM t")[0].to_pylist() == [2]
+
+
+@pytest.mark.parametrize("wrap", [list, lambda v: pd.Series(v, dtype=object), lambda v: [v]])
+def test_a_duration_that_is_an_object_keeps_its_nanoseconds_or_is_refused(db, wrap):
+    with pytest.raises((ValueError, foresum.Error), match="wait has durations with nanoseconds"):
+        db.upload("waits", {"wait": wrap([pd.Timedelta(1000), pd.Timedelta(1500)])})

@@ -146,6 +146,11 @@ def _alike_times(name: object, values: list[Any]) -> list[Any]:
         return values
     if any(isinstance(v, Real) and v == v and not isinstance(v, np.timedelta64) for v in values):
         raise ValueError(f"{name} has both times and numbers")
+    if any(isinstance(v, dt.timedelta) and getattr(v, "nanoseconds", 0) for v in values):
+        raise ValueError(
+            f"{name} has durations with nanoseconds, which an INTERVAL would lose. Round them "
+            'to microseconds, as with .floor("us"), or upload a number'
+        )
     times = [v for v in values if isinstance(v, dt.date | dt.time)]
     if any(isinstance(time, dt.time) and time.tzinfo for time in times):
         raise ValueError(f"{name} has times of day with a zone. Make them text")

@@ -7,13 +7,13 @@ names that file in the table's entry also removes the staging's record. So the l
 only catalog, and a file in a folder is needed just if a staging or an entry's metadata has it.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
 
 from msgspec import Struct
 
 from foresum.model.errors import QueryError
-from foresum.model.sql.nesting import types_in
+from foresum.model.sql.nesting import iceberg_fields, types_in
 from foresum.model.table import Column
 
 FOLDERS = "catalog/folders/"
@@ -49,13 +49,28 @@ _ICEBERGS |= {"DATE", "TIME", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}
 def require_fit(columns: Sequence[Column]) -> None:
     if len({column.name.lower() for column in columns}) < len(columns):
         raise QueryError("Each column of a table must have a name of its own.")
+    paths = set[str]()
     for column in columns:
         kinds = types_in(column.type) or {"NULL"}
+        for path, kind in _paths(column.name, column.type):
+            kinds |= {"TUPLE"} if kind.startswith("TUPLE(") else set()
+            if path in paths:
+                raise QueryError(
+                    f"A table that is stored as files cannot have both a name {path} and a field "
+                    f"that is reached so, as Iceberg cannot tell them apart. Rename {column.name}."
+                )
+            paths.add(path)
         if lacking := kinds - _ICEBERGS - STORED_AS.keys():
             raise QueryError(
                 f"A table that is stored as files cannot have the {min(lacking)} in {column.name}, "
                 "as that type is not supported by Iceberg. Cast it to another."
             )
+
+
+def _paths(path: str, kind: str) -> Iterator[tuple[str, str]]:
+    yield path.lower(), kind
+    for name, inner in iceberg_fields(kind):
+        yield from _paths(f"{path}.{name}", inner)
 
 
 class Folder(Struct, frozen=True):

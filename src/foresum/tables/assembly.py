@@ -48,6 +48,7 @@ from foresum.tables import ambiguity, duplicates, partitions, summaries
 from foresum.tables.flaws import Flaw
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
+from foresum.tables.lakes.damage import require_same_partition
 from foresum.tables.lakes.evolution import declared_columns, field_ids, uncovered, zoneless
 from foresum.tables.lakes.finding import Source
 from foresum.tables.schema import stated_types, unify
@@ -145,6 +146,8 @@ class Survey:
                 if old and old.at(file.path).is_like(file):
                     self._copies[file.path][holder] = old
                     continue
+                if old and old.logged and file.logged and old.size == file.size:
+                    require_same_partition(file.path, old.logged, file.logged)
                 self._written[file.path] = file.inode
                 if file.path not in strays:
                     self.wanted[holder].append(file)

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator
 from functools import lru_cache
 
 from foresum.engine import literal, quote
+from foresum.model.sql.nesting import fields_of, members_of, unquoted
 from foresum.model.sql.types import FLOATS, INTEGERS, is_numeric
 from foresum.model.table import Column, Quirk
 from foresum.tables.schema import UNTYPED, is_instant, is_temporal
@@ -26,7 +27,6 @@ FINER_TIMES = {
 COARSE_TYPE = re.compile(r"\bTIMESTAMP_M?S(?=[,)\[]|$)")
 SHARED_ZONE = r"(?i)(^|[^a-z])(ACT|ART|AST|BET|BST|CST|ECT|IST|NST|SST)($|[^a-z])"
 """Names that several time zones have. DuckDB takes BST for Bangladesh's."""
-NAME = re.compile(r'"(?:[^"]|"")*"|\w+')
 LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d+\)")
 """The types that have values that a DOUBLE lacks."""
 FINE_DECIMAL = re.compile(r"DECIMAL\(\d+,\d\d\)")
@@ -34,6 +34,8 @@ WHOLE_TYPE = re.compile(r"\bU?(?:(?:TINY|SMALL|BIG|HUGE)INT|INTEGER)(?=[,)\[]|$)
 MOMENT_TYPE = re.compile(rf"\b(?:{INSTANT}|TIMESTAMP\w*|DATE)(?=[,)\[]|$)")
 YEAR_FIRST, AT_UTC = r"^ *(\d{4}|-?(?i:infinity))", r"(Z|[-+]00(:?00)?| UTC) *$"
 WITH_OFFSET = r"^ *\d{4}\D.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*) *$"
+TIME_OF_DAY = r"(\d{4}[-/]\d\d?[-/]\d\d?[ T])?\d\d?:\d\d(:\d\d(\.\d*)?)?"
+PLAIN_NUMBER = r"[-+]?((\d+\.?\d*|\.\d+)([eE][-+]?\d+)?|(?i:nan|inf|infinity))"
 NULL_WORDS = ("", "null", "None", "nan", "NaT", "<NA>", "NA", "N/A", "\\N")
 """Programs name the folder of nulls so. In a column of text, each is a value."""
 DOUBLE_WHOLE = 2**53
@@ -137,6 +139,24 @@ def has_odd_times(value: str, kind: str, depth: int = 0) -> str:
     return f"NOT {year}" if kind == "DATE" else f"(NOT {year} OR ({offset} AND NOT {utc}))"
 
 
+def plain_form(kind: str) -> str:
+    """A pattern for the text of a number or a time of day, or else nothing.
+
+    A cast takes more: it reads `1_2` and `0x1F` as numbers, and drops an offset or a PM.
+    """
+    if kind in ("TIME", "TIME_NS"):
+        return f"{TIME_OF_DAY}(Z|[-+]00(:?00)?| UTC)?"
+    if kind == "TIME WITH TIME ZONE":
+        return rf"{TIME_OF_DAY} ?(Z|[-+]\d[\d:]*)?"
+    return PLAIN_NUMBER if is_numeric(kind) else ""
+
+
+def is_misspelt(text: str, kind: str) -> str:
+    """SQL for whether it lacks the `plain_form` of its type, if that has one."""
+    form = plain_form(kind)
+    return form and f"NOT regexp_full_match({text}, {literal(f'[[:space:]]*({form})[[:space:]]*')})"
+
+
 def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
     """Does, at any depth, what a cast to `kind` would get wrong. If nothing, it is `value`.
 
@@ -163,6 +183,11 @@ def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
         message = f"text that is stated to be {kind} must have {needs}"
         value = _unless(has_odd_times(value, kind), message, value)
         return fitted(f"{value}::TIMESTAMP", "TIMESTAMP", kind) if kind in FINER_TIMES else value
+    if stored == "VARCHAR" and (is_odd := is_misspelt(value, kind)):
+        return _unless(is_odd, f"text that is stated to be {kind} is not plainly one", value)
+    if kind == "BOOLEAN" and is_numeric(stored):
+        message = "a number that is stated to be BOOLEAN must be 0 or 1"
+        return _unless(f"{value} NOT IN (0, 1)", message, value)
     if (stored, kind) == ("TIME_NS", "TIME"):
         return f"{value}::VARCHAR::TIME"
     if (cut := _cut_type(stored, kind)) != stored:
@@ -327,31 +352,10 @@ def _entries(kind: str) -> str:
     return "STRUCT(key {}, value {})[]".format(*members_of(kind))
 
 
-def fields_of(kind: str) -> list[tuple[str, str]]:
-    """A struct's names, as SQL spells them, and types."""
-    return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in members_of(kind)]
-
-
 def lone_fields(kind: str) -> int:
     """How many structs of one field each lie directly inside one another, from this type down."""
     fields = fields_of(kind) if kind.startswith("STRUCT(") and kind.endswith(")") else []
     return 1 + lone_fields(fields[0][1]) if len(fields) == 1 else 0
-
-
-def unquoted(name: str) -> str:
-    return name[1:-1].replace('""', '"') if name.startswith('"') else name
-
-
-def members_of(kind: str) -> list[str]:
-    """What the commas part in a type's outer brackets."""
-    members, depth = [""], 0
-    for piece in re.findall(f"{NAME.pattern}|.", kind[kind.index("(") + 1 : -1], re.DOTALL):
-        depth += (piece == "(") - (piece == ")")
-        if piece == "," and not depth:
-            members.append("")
-        else:
-            members[-1] += piece
-    return [member.lstrip() for member in members]
 
 
 def _from_julian(value: str, kind: str) -> str:

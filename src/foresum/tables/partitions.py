@@ -19,7 +19,7 @@ from foresum.model.errors import TableError
 from foresum.model.sql.types import INTEGERS, is_moment
 from foresum.model.table import TYPED_EARLIER, Chunk, Column, Figures, Layout, Quirk, Shape
 from foresum.model.unload import KEY_TYPE, KEY_TYPES
-from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
+from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times, is_misspelt
 from foresum.tables.schema import UNTYPED, is_instant, stays_typed
 from foresum.tables.sources import asides
 from foresum.tables.sources.listing import root_of
@@ -170,6 +170,7 @@ def refuse_misfits(
             continue
         cast, advice = f"TRY_CAST(value AS {kind})", ""
         fits = f"{cast} IS NOT NULL"
+        fits += f" AND NOT ({is_misspelt('value', kind) or 'false'})"
         if kind in INTEGERS:
             fits += f" AND coalesce(TRY_CAST(value AS DOUBLE) = {cast}::DOUBLE, true)"
         elif is_instant(kind) and key.name.lower() in (zoneless or ()):

@@ -10,14 +10,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 from uuid import uuid4
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 from msgspec import json
 from pyiceberg import manifest as manifests
 from pyiceberg.catalog import Catalog
-from pyiceberg.io.pyarrow import PyArrowFile
+from pyiceberg.io.pyarrow import PyArrowFile, schema_to_pyarrow
 from pyiceberg.manifest import DataFile, ManifestEntry, ManifestEntryStatus, ManifestFile
 from pyiceberg.partitioning import UNPARTITIONED_PARTITION_SPEC
 from pyiceberg.table.metadata import TableMetadata, new_table_metadata
@@ -33,7 +33,8 @@ from foresum.model.table import Column
 from foresum.model.unload import AddSnapshot, StagedFile
 from foresum.tables.lakes.iceberg import LogFiles
 from foresum.tables.lakes.iceberg_metadata import read_metadata
-from foresum.tables.stores import s3
+from foresum.tables.stores.downloads import SmallThreads
+from foresum.unload.iceberg_files import footer_of, named_ids, statistics
 from foresum.unload.stores import Store
 
 MERGED_AT_ONCE, TIER_BITS = 16, 4
@@ -47,8 +48,11 @@ def add_snapshot(order: AddSnapshot, store: Store) -> table_files.Snapshot:
     for manifest in (merged := _crowded(kept)):
         entries += map(_as_existing, _entries(manifest))
     kept = [manifest for manifest in kept if manifest not in merged]
-    for place, files in ({folder: order.added} | order.beside).items():
-        entries += (_entry(id, place, file) for file in files if file.rows)
+    staged = {folder: order.added} | order.beside
+    added = {f"{place}/{f.name}": f for place, files in staged.items() for f in files if f.rows}
+    ids = list(named_ids(schema_to_pyarrow(base.schema())))
+    with SmallThreads() as threads:
+        entries += threads.map(lambda path: _entry(id, path, added[path], ids), added)
     with TemporaryDirectory() as scratch:
         draft = Path(scratch, "draft")
 
@@ -68,7 +72,8 @@ def add_snapshot(order: AddSnapshot, store: Store) -> table_files.Snapshot:
             lister.add_manifests(kept)
         store.stage(draft, name)
         kind = Operation.OVERWRITE if order.removed else Operation.APPEND
-        draft.write_text(_with_only(base, id, number, listing.location, kind).model_dump_json())
+        summary = Summary(kind, **_totals(kept))
+        draft.write_text(_with_only(base, id, number, listing.location, summary).model_dump_json())
         store.stage(draft, name := f"{number:05}-{id}.metadata.json")
     store.sync()
     return table_files.Snapshot(f"{folder}/{name}", columns)
@@ -89,22 +94,14 @@ def _base_of(order: AddSnapshot) -> tuple[TableMetadata, list[Column]]:
     if order.is_whole:
         anew = {"location": location, "table_uuid": uuid4(), "current_snapshot_id": None}
         return read_metadata(order.base).model_copy(update=anew), []
-    schema = _schema_of(f"{folder}/{order.added[0].name}")
-    columns = json.decode(schema.metadata[table_files.COLUMNS.encode()], type=list[Column])
+    footer = footer_of(f"{folder}/{order.added[0].name}")
+    schema = footer.schema.to_arrow_schema()
+    columns = json.decode(footer.metadata[table_files.COLUMNS.encode()], type=list[Column])
     return read_metadata(order.base) if order.base else _blank(schema, location), columns
 
 
-def _schema_of(path: str) -> pa.Schema:
-    if not s3.is_url(path):
-        return pq.read_schema(path)
-    version = s3.current(path)
-    length = int.from_bytes(s3.read(version, version.size - 8, version.size - 4), "little")
-    footer = s3.read(version, version.size - 8 - length, version.size)
-    return pq.read_schema(pa.BufferReader(b"PAR1" + footer))
-
-
 def _blank(schema: pa.Schema, location: str) -> TableMetadata:
-    """The files have no ids for their fields, so it maps their names."""
+    """It maps names too, as a worker of an earlier release writes files with no ids."""
     fields = Catalog._convert_schema_if_needed(schema.remove_metadata())
     blank = new_table_metadata(fields, UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, location)
     mapping = create_mapping_from_schema(blank.schema()).model_dump_json()
@@ -151,27 +148,42 @@ def _as_existing(entry: ManifestEntry) -> ManifestEntry:
     return entry
 
 
-def _entry(snapshot: int, folder: str, file: StagedFile) -> ManifestEntry:
+def _entry(
+    snapshot: int, path: str, file: StagedFile, ids: list[tuple[str, bytes | None]]
+) -> ManifestEntry:
+    """`ids` are the table's."""
+    own = list(named_ids((footer := footer_of(path)).schema.to_arrow_schema()))
+    if own[0][1] is not None and own != ids:
+        raise TableError(f"{path} does not have the table's columns")
     data = DataFile.from_args(
         content=manifests.DataFileContent.DATA,
-        file_path=f"{folder}/{file.name}",
+        file_path=path,
         file_format=manifests.FileFormat.PARQUET,
         partition=Record(),
         record_count=file.rows,
         file_size_in_bytes=file.size,
+        **statistics(footer),
     )
     return ManifestEntry.from_args(
         status=ManifestEntryStatus.ADDED, snapshot_id=snapshot, data_file=data
     )
 
 
+def _totals(parts: list[ManifestFile]) -> dict[str, Any]:
+    rows = sum((m.added_rows_count or 0) + (m.existing_rows_count or 0) for m in parts)
+    files = sum((m.added_files_count or 0) + (m.existing_files_count or 0) for m in parts)
+    nothing = dict.fromkeys(("delete-files", "position-deletes", "equality-deletes"), 0)
+    counts = {"records": rows, "data-files": files} | nothing
+    return {f"total-{name}": str(count) for name, count in counts.items()}
+
+
 def _with_only(
-    base: TableMetadata, id: int, number: int, listing: str, kind: Operation
+    base: TableMetadata, id: int, number: int, listing: str, summary: Summary
 ) -> TableMetadata:
     now = max(int(time.time() * 1000), base.last_updated_ms)
     facts = {"snapshot_id": id, "sequence_number": number, "timestamp_ms": now}
     snapshot = Snapshot.model_validate(
-        facts | {"manifest_list": listing, "summary": Summary(kind), "schema_id": 0}
+        facts | {"manifest_list": listing, "summary": summary, "schema_id": 0}
     )
     branch = {"snapshot_id": id, "snapshot_ref_type": SnapshotRefType.BRANCH}
     return base.model_copy(

@@ -12,10 +12,11 @@ from msgspec import json
 from foresum.engine import Batches, Engine, literal, quote
 from foresum.model import table_files
 from foresum.model.errors import QueryError
-from foresum.model.sql.nesting import with_types
+from foresum.model.sql.nesting import with_open_lists, with_types
 from foresum.model.table import Column
 from foresum.model.unload import KEY_TYPES, Destination, key_type
 from foresum.unload.committing import using
+from foresum.unload.iceberg_files import field_ids
 from foresum.unload.keys import as_text, folder_name
 
 FILE_BYTES = 128 << 20
@@ -53,7 +54,13 @@ def write_files(
 
 
 def _stored(value: str, column: Column) -> str:
-    value = f"CAST({value} AS {with_types(column.type, _STORED_AS)})"
+    kind = with_types(column.type, _STORED_AS)
+    if kind.replace(" ", "") == "DECIMAL(38,0)":
+        why = literal(f"{column.name} has a number of over 38 digits. Cast it to VARCHAR")
+        number = f"TRY_CAST({value} AS {kind})"
+        is_long = f"{number} IS NULL AND {value} IS NOT NULL"
+        return f"CASE WHEN {is_long} THEN error({why}) ELSE {number} END"
+    value = f"CAST({value} AS {kind})"
     if column.type != "INTERVAL":
         return value
     why = literal(
@@ -92,7 +99,9 @@ def _write_whole(
     marks = dict[str, str]()
     if destination.is_table:
         marks[table_files.COLUMNS] = json.encode(columns).decode()
-        columns = [Column(c.name, with_types(c.type, table_files.STORED_AS)) for c in columns]
+        kinds = (with_open_lists(with_types(c.type, table_files.STORED_AS)) for c in columns)
+        columns = [Column(c.name, kind) for c, kind in zip(columns, kinds, strict=True)]
+        options += f", FIELD_IDS {field_ids(columns)}"
     folder, options = scratch / "files", f"{options}, {_footer(marks)}"
     engine.execute(_copy(f"({sql})", dict(enumerate(columns, 1)), folder, options), **tables)
     return dict.fromkeys(sorted(folder.glob("data_*.parquet"), key=lambda f: (len(f.name), f)), "")

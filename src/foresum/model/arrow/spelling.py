@@ -10,14 +10,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.model.arrow.taking import members_of
+from foresum.model.arrow.zones import offsets
 
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
 PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 FAR_SECONDS = 30_000 * 365 * 86_400
 """Arrow spells no year past 32,767."""
-ROUND_OFFSETS = 4 * 365 * 86_400
-"""Since 1974, every zone is a whole number of minutes from UTC."""
 
 
 def to_python(column: Column) -> list[Any]:
@@ -120,23 +119,38 @@ def _finite_moments(column: Column) -> Column:
     kind, counts = column.type, _counts(column)
     unit, zone = (kind.unit, kind.tz) if pa.types.is_timestamp(kind) else ("D", None)
     per_second = PER_SECOND.get(unit, 1 / 86_400)
-    try:
-        texts = column.cast(pa.string())
-    except pa.ArrowInvalid:  # DuckDB knows more names of zones, such as PST
-        return _finite_moments(column.cast(pa.timestamp(unit, "UTC")))
     least, most = ((end.as_py() or 0) / per_second for end in pc.min_max(counts).values())
-    if max(-least, most) < FAR_SECONDS and (zone in (None, "UTC") or least > ROUND_OFFSETS):
+    is_far = max(-least, most) >= FAR_SECONDS
+    near = (
+        pc.less(pc.abs(counts), int(min(FAR_SECONDS * per_second, 2**63 - 1))) if is_far else None
+    )
+    texts = _near_moments(pc.if_else(near, column, None) if is_far else column, zone)
+    if not is_far:
         return texts
-    local = _counts(pc.local_timestamp(column)) if zone else counts
     spelt = texts.to_pylist()
-    for row, (count, here) in enumerate(zip(counts.to_pylist(), local.to_pylist(), strict=True)):
-        if count is None:
-            continue
-        if abs(count) / per_second >= FAR_SECONDS:
+    for row, count in enumerate(counts.to_pylist()):
+        if count is not None and spelt[row] is None:
             spelt[row] = str(np.array(count, f"M8[{unit}]")).replace("T", " ") + "Z" * bool(zone)
-        elif (offset := round((here - count) / per_second)) % 60:  # Arrow leaves out its seconds
-            spelt[row] = f"{spelt[row][:-5]}{'-' if offset < 0 else '+'}{clock(abs(offset), 's')}"
     return pa.array(spelt, pa.string())
+
+
+def _near_moments(column: Column, zone: str | None) -> Column:
+    if zone in (None, "UTC") or zone[0] in "+-" or not len(column):
+        return column.cast(pa.string())
+    per_second, counts = PER_SECOND[column.type.unit], _counts(column).fill_null(0)
+    seconds, places = np.unique(counts.to_numpy() // per_second, return_inverse=True)
+    if (found := offsets(zone, pa.array(seconds))) is None:
+        return column.cast(pa.timestamp(column.type.unit, "UTC")).cast(pa.string())
+    each, places = (found := found.dictionary_encode()).dictionary, found.indices.take(places)
+    local = pc.add(_counts(column), pc.multiply(each.take(places), per_second))
+    ends = pa.array(map(_offset, each.to_pylist()), pa.string()).take(places)
+    texts = local.cast(pa.timestamp(column.type.unit)).cast(pa.string())
+    return pc.binary_join_element_wise(texts, ends, "")
+
+
+def _offset(seconds: int) -> str:
+    text = clock(abs(seconds), "s")
+    return "-+"[seconds >= 0] + (text if seconds % 60 else text[:5].replace(":", ""))
 
 
 def clock(count: int, unit: str) -> str:

@@ -60,6 +60,8 @@ class Commit(NamedTuple):
     """Why it may not be the newest."""
     rivals: frozenset[str] = frozenset()
     """The later ones, which may have been committed."""
+    table_id: str = ""
+    """Of a Delta Lake table. One that is made anew in its folder has another."""
 
 
 def unsupported(what: str, remedy: str = "", kind: type[TableError] = TableError) -> TableError:

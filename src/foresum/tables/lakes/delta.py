@@ -74,7 +74,7 @@ def read(root: str) -> Commit:
         DataFile(path, tuple(values), (_deletes(vector, root),) if vector else ())
         for path, vector, *values in zip(paths, vectors, *keys, strict=True)
     ]
-    return Commit(Declared(columns, mapping=mapping), files, root)
+    return Commit(Declared(columns, mapping=mapping), files, root, table_id=str(metadata.id))
 
 
 def _canonical(field: pa.Field) -> pa.Field:

@@ -12,8 +12,9 @@ import pyarrow as pa
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import TableError
+from foresum.model.sql.nesting import fields_of, members_of, unquoted
 from foresum.model.table import Column, Logged, Shape, Table
-from foresum.tables.conversion import field_paths, fields_of, members_of, unquoted
+from foresum.tables.conversion import field_paths
 from foresum.tables.lakes.commit import AMBIGUOUS, Declared
 from foresum.tables.schema import RESERVED, UNTYPED_PART, is_temporal
 

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Logged
 from foresum.tables.lakes.commit import Commit, Declared
+from foresum.tables.lakes.damage import KnownCommits
 from foresum.tables.sources import managed
 from foresum.tables.sources.listing import CATALOG, ON_WORKERS, Listed, of_object, of_status
 from foresum.tables.sources.managed import METADATA
@@ -41,6 +42,9 @@ NEXT_CAUSE = re.compile(r"\s*(\x1b\[\d+m)?↳(\x1b\[\d+m)? *")
 """deltalake draws this for a terminal, in place of each colon."""
 FORMATS = {"delta": "Delta Lake", "iceberg": "Iceberg"}
 """By the name of a format's module, which is also that of its extra."""
+
+
+_Files = list[tuple[str, object]]
 
 
 class Listing(NamedTuple):
@@ -63,6 +67,7 @@ class Source:
     def __init__(self, source: str) -> None:
         self._source, self._root = source, source.rstrip("/")
         self._kept: tuple[object, Commit] | None = None
+        self._commits = KnownCommits()
         self._unlisted: dict[str, Listed] = {}
         """The files in S3 that no listing shows. Each is asked about once, until a refresh."""
         self._is_logged = source.startswith(CATALOG) or self._names_metadata()
@@ -139,7 +144,7 @@ class Source:
                 return _Log("iceberg", state, lambda iceberg: iceberg.read(root))
         is_sure = self._is_logged
         if commits := _delta_commits(folder := f"{root}/_delta_log", is_sure):
-            log = _Log("delta", commits, lambda delta: _delta_commit(delta, root, commits))
+            log = _Log("delta", commits, lambda delta: self._read_delta(delta, commits))
         elif commits := _inside(folder := f"{root}/metadata", is_sure, WITH_HINT):
             log = _Log("iceberg", commits, lambda ice: ice.read_folder([c[0] for c in commits]))
         else:
@@ -147,6 +152,11 @@ class Source:
         managed.refuse_other_logs(root, folder, _names)  # a translation of another may lag
         self.log_folder = None if s3.is_url(root) else folder
         return log
+
+    def _read_delta(self, delta: Any, log: _Files) -> Commit:
+        commit = _delta_commit(delta, self._root, log)
+        self._commits.check(commit.table_id, [file for _, file in log if isinstance(file, Listed)])
+        return commit
 
     @contextmanager
     def _blame(self, format: str) -> Iterator[None]:

@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, NoReturn
 
+import pyarrow as pa
 from cachetools import LRUCache, cached
 from msgspec.structs import replace
 from pyiceberg import manifest as manifests
@@ -111,7 +112,7 @@ def read(path: str) -> Commit:
     for field in index_by_id(schema).values():
         if field.initial_default is not None:
             raise unsupported(f"a default value for the old rows of {field.name}")
-    columns = schema_to_pyarrow(schema).empty_table()
+    columns = _no_rows(schema_to_pyarrow(schema))
     by_id = dict(zip((field.field_id for field in schema.fields), columns.schema, strict=True))
     files: list[DataFile] = []
     mapping = _mapping(metadata)
@@ -136,6 +137,11 @@ def read(path: str) -> Commit:
             for entry, *values in zip(entries, *keys, strict=True)
         ]
     return Commit(Declared(columns, True, mapping), files, located(metadata.location))
+
+
+def _no_rows(schema: pa.Schema) -> pa.Table:
+    """`empty_table` cannot make a nested UUID."""
+    return pa.Table.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
 
 
 def _mapping(metadata: Any) -> dict[str, int]:

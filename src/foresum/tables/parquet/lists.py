@@ -9,8 +9,9 @@ Buffers' repeated messages. pyarrow follows those rules, so its schema says wher
 import pyarrow as pa
 
 from foresum.engine import Engine, quote
+from foresum.model.sql.nesting import fields_of, members_of
 from foresum.model.table import Column
-from foresum.tables.conversion import fields_of, lone_fields, members_of
+from foresum.tables.conversion import lone_fields
 
 
 def with_lost_structs(

@@ -15,8 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.engine import Engine, quote
+from foresum.model.sql.nesting import fields_of, members_of
 from foresum.model.table import Column, Shape
-from foresum.tables.conversion import as_bytes, fields_of, members_of
+from foresum.tables.conversion import as_bytes
 from foresum.tables.parquet.footers import Stored, leaves, read_footer, stored_columns
 from foresum.tables.parquet.proving import BATCH_ROWS
 from foresum.tables.relation import LocalChunk, as_copied, reader

@@ -113,6 +113,8 @@ def file_system(path: str) -> str:
 def explain(path: str, error: Exception) -> str:
     """The file and the cause, without DuckDB's advice on options that are not the user's to set."""
     cause = "it is missing" if isinstance(error, FileNotFoundError) else str(error).strip()
+    if "max_line_size" in cause:
+        cause = "it has a line of over 2 MiB. Shorten that, or save the file as Parquet"
     cause = re.split(r"\n(?:\n|Try |Possible )", cause)[0]
     if "Invalid string encoding found in Parquet" in cause:
         cause += " To read its bytes, state that column as BLOB in `types`"

@@ -53,6 +53,8 @@ DIGITS = re.compile(r"(?i)\b[\da-f]{8}[-\da-f]*|\d+")
 """A number, a hash or a UUID."""
 QUOTED = re.compile(r'(?<![^\W_])"[^"]*"')
 QUOTED_NUMBER = re.compile(rf'"({NUMBER.pattern})"')
+MOST_WORDS = 3
+"""So many on each line of a lone column may be a date, or a street and its number."""
 STATE_HEADER = "State `header` as true or false, and with false, name the `columns`"
 
 
@@ -178,12 +180,19 @@ def _best(
 
 def _refuse_rare_separator(lines: list[str]) -> None:
     filled = [line for line in lines if line.strip()]
-    for mark in RARE_SEPARATORS if len(filled) > 1 else ():
+    marks = [*RARE_SEPARATORS, *" " * _has_spaced_fields(filled)] if len(filled) > 1 else []
+    for mark in marks:
         if mark in filled[0] and len({line.count(mark) for line in filled}) == 1:
             raise ValueError(
                 f"{mark!r} seems to part its fields. State that as its `separator` or, if it has "
                 'one column, state ","'
             )
+
+
+def _has_spaced_fields(lines: list[str]) -> bool:
+    """Words have spaces too, but seldom as many on each line, and a number in one place on all."""
+    columns = list(zip(*(line.split() for line in lines[1:]), strict=False))
+    return len(columns) > MOST_WORDS and any(all(map(NUMBER.fullmatch, c)) for c in columns)
 
 
 def _refuse_open_quote(lines: list[str], dialect: Dialect) -> None:

@@ -4,13 +4,14 @@ Text sorts 900 above 1200. So each file notes such places, and `doubts` judges t
 """
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import compress
 from typing import Any
 
 from foresum.engine import Engine, literal, quote
+from foresum.model.sql.nesting import fields_of, members_of, unquoted
 from foresum.model.table import Figures, Route
-from foresum.tables.conversion import DOUBLE_WHOLE, fields_of, inner_types, members_of, unquoted
+from foresum.tables.conversion import DOUBLE_WHOLE, inner_types
 from foresum.tables.text import spelling
 
 NUMBER = r"-?(0|[1-9]\d*)([eE][-+]\d+|\.\d+([eE][-+]?\d+)?)?"
@@ -19,17 +20,18 @@ PLACEHOLDER = (
     r"(?i:none|nil|null|undefined|\(null\)|<NA>|nan|[-+]?inf(inity)?)|"
     r"#(DIV/0!|VALUE!|REF!|NUM!|NULL!|NAME\?)"
 )
-SYMBOL = r"[^\pL\pN\s.,#@_]"
+SYMBOL = "[-+()<>~%$£¥€₹₩₽]"
 GROUPED = r"[1-9]\d?\d?((,\d\d\d?)*,\d{3}|(\.\d{3})+|([ '\x{a0}]\d{3})+)"
 MARKED = rf"{SYMBOL}{{0,2}} ?(0|[1-9]\d*|{GROUPED})([.,]\d+)?[ \x{{a0}}]?{SYMBOL}{{0,2}}"
 """A number with separators, or with a symbol such as that of a currency."""
 DATE = (
-    r"(\d\d?[-/]\d\d?[-/]\d\d(\d\d)?|\d\d?\.\d\d?\.(19|20)\d\d|\pL{3,9}\.? \d\d?,? \d{4}|"
-    r"\d\d?[- /]\pL{3,9}\.?[- /]\d\d(\d\d)?)(,?[ T:]\d\d?:\d\d.*)?"
+    r"(\d\d?[-/]\d\d?[-/]\d\d(\d\d)?|\d\d?\.\d\d?\.(19|20)\d\d|[A-Za-z]{3,9}\.? \d\d?,? \d{4}|"
+    r"\d\d?[- /][A-Za-z]{3,9}\.?[- /]\d\d(\d\d)?)(,?[ T:]\d\d?:\d\d.*)?"
 )
 """One that does not begin with its year."""
 MOST_WORDS = 3
 """With more, besides the placeholders, a place is plainly text."""
+ITEM = "_v"
 FIRST_ROWS = 2048
 MOST_DIGITS = {"BIGINT": 18, "HUGEINT": 38}
 
@@ -41,22 +43,33 @@ def may_be_among(*ends: str | None) -> bool:
     )
 
 
-def text_places(route: Route, kind: str, values: str = "") -> Iterator[tuple[Route, str]]:
+def text_places(route: Route, kind: str) -> Iterator[tuple[Route, str]]:
     """Each place in a column that has text, with SQL for the list of one row's values there."""
-    values = values or f"[{quote(route[0] or '')}]"
-    if kind == "VARCHAR":
-        yield route, values
-    elif kind == "JSON":
-        yield route, f"list_transform({values}, lambda _v: _v ->> '$')"
+    return _places(route, kind, quote(route[0] or ""), ())
+
+
+def _places(
+    route: Route, kind: str, value: str, lists: tuple[str, ...]
+) -> Iterator[tuple[Route, str]]:
+    if kind in ("VARCHAR", "JSON"):
+        yield route, gathered(lists, value if kind == "VARCHAR" else f"({value} ->> '$')")
     elif kind.startswith("STRUCT(") and kind.endswith(")"):
         for name, inner in fields_of(kind):
-            fields = f"list_transform({values}, lambda _v: _v.{name})"
-            yield from text_places((*route, unquoted(name)), inner, fields)
+            yield from _places((*route, unquoted(name)), inner, f"({value}).{name}", lists)
     elif inner := inner_types(kind).get(None, ""):
-        lists = (
-            values if kind[-1] == "]" else f"list_transform({values}, lambda _v: map_values(_v))"
-        )
-        yield from text_places((*route, None), inner, f"flatten({lists})")
+        items = value if kind[-1] == "]" else f"map_values({value})"
+        yield from _places((*route, None), inner, ITEM, (*lists, items))
+
+
+def gathered(lists: Sequence[str], value: str) -> str:
+    """One list of a value, which lies in an `ITEM` of the last of these lists, and so on upwards.
+
+    No list is made of a whole object, as that would copy all its fields for each one that is read.
+    """
+    values = f"[{value}]"
+    for items in reversed(lists):
+        values = f"flatten(list_transform({items}, lambda {ITEM}: {values}))"
+    return values
 
 
 def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figures, ...]:
@@ -65,6 +78,7 @@ def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figure
         f"regexp_full_match(_, {literal(form)})" for form in (NUMBER, MARKED, DATE, PLACEHOLDER)
     )
     has_digit = r"regexp_matches(_, '\d')"
+    is_code = r"regexp_matches(_, '[A-DF-SU-Za-df-z]\d|^[A-Za-z]\d')"
     is_figure = f"({is_number} OR {is_marked} OR {is_date})"
     is_word = f"NOT ({has_digit} OR {is_placeholder})"
     words = f"approx_count_distinct(_) FILTER ({is_word})"
@@ -72,8 +86,12 @@ def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figure
         f"bool_and(NOT {has_digit} OR {is_placeholder} OR {is_figure}) AND "
         f"{words} <= if(bool_or({has_digit} AND NOT {is_placeholder}), {MOST_WORDS}, 0)"
     )
-    first = _for_each(engine, f"(FROM {rows} LIMIT {FIRST_ROWS})", places, f"({fits}) IS NOT false")
-    places = dict(compress(places.items(), first))
+    is_begun = f"bool_or({has_digit} OR {is_placeholder}) AND bool_and(NOT {is_code})"
+    for test in is_begun, fits:  # the first takes far less time to plan
+        first = for_each(
+            engine, f"(FROM {rows} LIMIT {FIRST_ROWS})", places, f"({test}) IS NOT false"
+        )
+        places = dict(compress(places.items(), first))
     plain = r"if(_[1] = '-', 0, length(regexp_extract(_, '\d+')))"
     digits = f"CASE WHEN {is_number} THEN {plain} WHEN {is_figure} THEN 0 END"
     facts = (
@@ -86,7 +104,7 @@ def find(engine: Engine, rows: str, places: Mapping[Route, str]) -> tuple[Figure
     )
     return tuple(
         Figures(route, own["width"], tuple(own["words"] or ()), own["form"])
-        for route, own in zip(places, _for_each(engine, rows, places, facts), strict=True)
+        for route, own in zip(places, for_each(engine, rows, places, facts), strict=True)
         if own["fits"]
     )
 
@@ -103,14 +121,14 @@ def number_types(engine: Engine, rows: str, places: Mapping[Route, str]) -> dict
     is_rounded = spelling.is_rounded("_", spelling.DECIMAL_POINT)
     is_twice = "count(DISTINCT _) > count(DISTINCT TRY_CAST(_ AS DOUBLE))"
     kind = f"CASE {wholes} WHEN bool_or({is_rounded}) THEN '' WHEN NOT {is_twice} THEN 'DOUBLE' END"
-    found = zip(places, _for_each(engine, rows, places, kind), strict=True)
+    found = zip(places, for_each(engine, rows, places, kind), strict=True)
     return {route: kind for route, kind in found if kind is not None}
 
 
 def past_double(engine: Engine, rows: str, places: Mapping[Route, str]) -> list[Route]:
     """The places that have a whole number which a DOUBLE may lack."""
     is_long = f"bool_or(abs(TRY_CAST(_ AS HUGEINT)) > {DOUBLE_WHOLE})"
-    return list(compress(places, _for_each(engine, rows, places, is_long)))
+    return list(compress(places, for_each(engine, rows, places, is_long)))
 
 
 def retyped(route: Route, kind: str, types: Mapping[Route, str]) -> str:
@@ -125,7 +143,7 @@ def retyped(route: Route, kind: str, types: Mapping[Route, str]) -> str:
     return types.get(route, kind)
 
 
-def _for_each(engine: Engine, rows: str, places: Mapping[Route, str], aggregate: str) -> list[Any]:
+def for_each(engine: Engine, rows: str, places: Mapping[Route, str], aggregate: str) -> list[Any]:
     """By place, an aggregate of its values, which it calls `_`."""
     lists, found = list(places.values()), list[Any]()
     for start in range(0, len(lists), spelling.CHOSEN_AT_ONCE):

@@ -84,6 +84,7 @@ EXTREME = r"[:,\[]\s*-?[\d.]+[eE][-+]?\d{3,}\s*[,}\]]|\d{200}"
 FINE_NUMBER = r"[:,\[]\s*-?(\d[\d.]{16,}(?:[eE][-+]?\d+)?)"
 COMPARED_NUMBERS, MISPRINTED = 100_000, 0.05
 """Some programs now and then print a DOUBLE with a last digit that is not the nearest."""
+MAY_BE_TIMES = r"bool_and(regexp_matches(_, '^ *\d+[-/:]')) IS NOT false"
 TOKEN = r'"(?:[^"\\]|\\.)*"|\d[-+\d.eE]*|[^"\d]+'
 
 
@@ -409,17 +410,21 @@ def _nested_times(
     routes = [r for r, kind in leaves.items() if kind == "VARCHAR" and r[1:] and r[0] in flat]
     rows, found = reader("jsonl", [str(path)], shape), {}
     for source in (f"(FROM {rows} LIMIT {PROPOSING_ROWS})", rows):
-        if not routes:
-            break
-        # Nothing but null may stand for null here, as DuckDB parses these itself.
-        lists = ", ".join(f"unnest({_values(route)}) AS v{i}" for i, route in enumerate(routes))
-        fields = [f"if({spelling.is_absent(f'v{i}')}, '?', v{i})" for i in range(len(routes))]
-        chosen = choose(
-            engine, f"(SELECT {lists} FROM {source})", fields, [[*TIMES, TEXT]] * len(fields)
-        )
+        places = {route: _values(route) for route in routes}
+        routes = list(compress(routes, figures.for_each(engine, source, places, MAY_BE_TIMES)))
+        starts = range(0, len(routes), spelling.CHOSEN_AT_ONCE)
+        parts = (routes[start : start + spelling.CHOSEN_AT_ONCE] for start in starts)
+        chosen = [one for some in parts for one in _times_at(engine, source, some)]
         found = {route: one.type for route, one in zip(routes, chosen, strict=True) if one != TEXT}
         routes = list(found)
     return found
+
+
+def _times_at(engine: Engine, rows: str, routes: list[Route]) -> list[Spelling]:
+    """Nothing but null may stand for null here, as DuckDB parses these itself."""
+    lists = ", ".join(f"unnest({_values(route)}) AS v{i}" for i, route in enumerate(routes))
+    fields = [f"if({spelling.is_absent(f'v{i}')}, '?', v{i})" for i in range(len(routes))]
+    return choose(engine, f"(SELECT {lists} FROM {rows})", fields, [[*TIMES, TEXT]] * len(fields))
 
 
 def _far_times(
@@ -436,8 +441,8 @@ def _far_times(
 
 def _values(route: Route) -> str:
     """The list of one row's values at the end of a route."""
-    values = f"[{quote(route[0] or '')}]"
+    value, lists = quote(route[0] or ""), []
     for key in route[1:]:
-        field = "" if key is None else f"lambda _v: struct_extract(_v, {literal(key)})"
-        values = f"list_transform({values}, {field})" if field else f"flatten({values})"
-    return values
+        lists += [value] * (key is None)
+        value = figures.ITEM if key is None else f"struct_extract({value}, {literal(key)})"
+    return figures.gathered(lists, value)

@@ -21,6 +21,7 @@ from foresum.tables.conversion import (
     has_odd_times,
     inner_types,
     may_lose_fractions,
+    plain_form,
 )
 from foresum.tables.schema import UNTYPED, is_instant
 
@@ -105,7 +106,7 @@ def of_type(kind: str, reader: ReaderOptions, numbers: list[Spelling]) -> list[S
         form = reader.date_format or ""
         is_fit = form and is_instant(kind) == ("%z" in form.lower())
         return [Spelling(kind, "(?s).*", date_format=form), iso] if is_fit else [iso]
-    return [Spelling(kind, "(?s).*")]
+    return [Spelling(kind, plain_form(kind) or "(?s).*")]
 
 
 def record(dialect: Dialect, chosen: dict[str, Spelling]) -> Dialect:

@@ -20,7 +20,8 @@ def row(n):
         f"MAP {{'k': [[{n}]]}} AS m, [{n}, 0]::INT[2] AS pair, [UUID '{ID}'] AS ids, "
         f"DATE '2026-01-01' + {n} AS day, ({n} * -1.28)::DECIMAL(9, 2) AS small, "
         f"({n} * 1.28)::DECIMAL(30, 2) AS large, 'é{n}' AS name, {n}::BIGINT << 40 AS big, "
-        f"TIMESTAMP '2026-01-01' + to_hours({n}) AS ts, NULL::INT AS gap, 'nan'::DOUBLE AS x"
+        f"TIMESTAMP '2026-01-01' + to_hours({n}) AS ts, NULL::INT AS gap, 'nan'::DOUBLE AS x, "
+        f"UUID '{ID}' AS id, true AS flag, TIME '10:00' AS clock, 'b'::BLOB AS raw"
     )
 
 

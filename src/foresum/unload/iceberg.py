@@ -94,8 +94,7 @@ def _base_of(order: AddSnapshot) -> tuple[TableMetadata, list[Column]]:
     if order.is_whole:
         anew = {"location": location, "table_uuid": uuid4(), "current_snapshot_id": None}
         return read_metadata(order.base).model_copy(update=anew), []
-    footer = footer_of(f"{folder}/{order.added[0].name}")
-    schema = footer.schema.to_arrow_schema()
+    footer, schema = footer_of(f"{folder}/{order.added[0].name}")
     columns = json.decode(footer.metadata[table_files.COLUMNS.encode()], type=list[Column])
     return read_metadata(order.base) if order.base else _blank(schema, location), columns
 
@@ -152,7 +151,8 @@ def _entry(
     snapshot: int, path: str, file: StagedFile, ids: list[tuple[str, bytes | None]]
 ) -> ManifestEntry:
     """`ids` are the table's."""
-    own = list(named_ids((footer := footer_of(path)).schema.to_arrow_schema()))
+    footer, schema = footer_of(path)
+    own = list(named_ids(schema))
     if own[0][1] is not None and own != ids:
         raise TableError(f"{path} does not have the table's columns")
     data = DataFile.from_args(

@@ -44,13 +44,16 @@ def named_ids(fields: Any) -> Iterator[tuple[str, bytes | None]]:
             yield from named_ids(each.with_name("_") for each in inner)
 
 
-def footer_of(path: str) -> pq.FileMetaData:
-    if not s3.is_url(path):
-        return pq.read_metadata(path)
-    version = s3.current(path)
-    length = int.from_bytes(s3.read(version, version.size - 8, version.size - 4), "little")
-    footer = s3.read(version, version.size - 8 - length, version.size)
-    return pq.read_metadata(pa.BufferReader(b"PAR1" + footer))
+def footer_of(path: str) -> tuple[pq.FileMetaData, pa.Schema]:
+    """Only this schema, and not the footer's own, tells a UUID from other bytes."""
+    source: str | pa.BufferReader = path
+    if s3.is_url(path):
+        version = s3.current(path)
+        length = int.from_bytes(s3.read(version, version.size - 8, version.size - 4), "little")
+        footer = s3.read(version, version.size - 8 - length, version.size)
+        source = pa.BufferReader(b"PAR1" + footer)
+    with pq.ParquetFile(source) as file:
+        return file.metadata, file.schema_arrow
 
 
 def statistics(footer: pq.FileMetaData) -> dict[str, dict[int, Any]]:

@@ -56,7 +56,7 @@ def footer_of(path: str) -> tuple[pq.FileMetaData, pa.Schema]:
         return file.metadata, file.schema_arrow
 
 
-def statistics(footer: pq.FileMetaData) -> dict[str, dict[int, Any]]:
+def statistics(footer: pq.FileMetaData) -> dict[str, Any]:
     """Of the plain columns, as a manifest has them. A table's columns have their places as ids."""
     names = "column_sizes", "value_counts", "null_value_counts", "lower_bounds", "upper_bounds"
     sizes, values, nulls, lows, highs = found = [dict[int, Any]() for _ in names]

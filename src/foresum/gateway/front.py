@@ -15,6 +15,8 @@ from typing import Any, Protocol, TypeVar, cast
 
 from foresum.blobs import BlobReader
 from foresum.blobs.versions import Versions
+from foresum.gateway.listings import ListingTurns
+from foresum.gateway.pages import Pages
 from foresum.model.errors import NotFound, Unavailable, Unwanted
 from foresum.model.messages import service
 from foresum.model.messages.control import GetBlob
@@ -100,7 +102,7 @@ class Front:
         self._quick, self._bulk, self._disk = quick, bulk, BlobReader(blobs)
         self.ticket, self.versions = tickets.issue, Versions(self.blob)
         self.handlers, self.cancels = tickets.handlers, tickets.cancels
-        self.holders = tickets.holders
+        self.holders, self.pages, self.listings = tickets.holders, Pages(self.blob), ListingTurns()
         self.detour: Line | None = None
 
     async def ask(self, ask: Ask[R]) -> R:

@@ -13,11 +13,12 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.gateway.front import Front
+from foresum.gateway.pages import Reader
 from foresum.model.arrow.export import to_json
 from foresum.model.caching import Loader
 from foresum.model.catalog.access import Caller, Uncommitted
 from foresum.model.catalog.versions import pieces_of
-from foresum.model.codec import decode, table_from_bytes
+from foresum.model.codec import decode
 from foresum.model.job import Progress, Request
 from foresum.model.messages import service
 from foresum.model.messages.api import KEEPALIVE_SECONDS, ChunkList, JobInfo, Outline
@@ -95,18 +96,29 @@ class QuerySession:
             if progress.state != "running" and after >= progress.version:
                 return
 
-    async def rows(
+    def rows(
         self, manifest: Manifest, start: int = 0, end: int | None = None
     ) -> AsyncIterator[pa.Table]:
-        """Those rows of a snapshot, laid out as its cells, in at least one piece."""
-        cells, end = manifest.answer.cells, manifest.num_rows if end is None else end
-        yield cells[start:end]
+        """Those rows of a snapshot, laid out as its cells, in at least one piece.
+
+        It raises `Overloaded` at once, if at all.
+        """
+        end = manifest.num_rows if end is None else end
+        is_paged = min(end, manifest.num_rows) > len(manifest.answer.cells)
+        reader = self.front.pages.open(self.caller.user) if is_paged else None
+        return self._rows(manifest, start, end, reader)
+
+    async def _rows(
+        self, manifest: Manifest, start: int, end: int, _: Reader | None
+    ) -> AsyncIterator[pa.Table]:
+        yield (cells := manifest.answer.cells)[start:end]
         first = len(cells)
         for page in manifest.pages_to(end):
             if first + page.rows > start:
-                data = await self.blob(manifest.job, page.blob)
-                rows = await asyncio.to_thread(table_from_bytes, data)
-                yield rows[max(0, start - first) : end - first]
+                await self.front.ask(service.CheckBlob(self.caller, manifest.job, page.blob))
+                span = max(0, start - first), min(end - first, page.rows)
+                async for rows in self.front.pages.rows(page.blob, *span):
+                    yield rows
             first += page.rows
 
     def keeping_access(self, id: str) -> Callable[[bool], Awaitable[None]]:
@@ -137,9 +149,10 @@ class QuerySession:
         stowed = await self.front.ask(service.GetSnapshot(self.caller, id, version))
         return await stowed.read(self.front.blob)
 
-    async def blob(self, id: str, blob: str) -> bytes:
+    async def blob(self, id: str, blob: str) -> tuple[int, AsyncIterator[memoryview]]:
+        """Its size, and its bytes."""
         await self.front.ask(service.CheckBlob(self.caller, id, blob))
-        return await self.front.blob(blob)
+        return await self.front.pages.stored(self.caller.user, blob)
 
     async def table_version(self, id: str, version: str = "") -> service.Shown:
         return await self.front.ask(service.GetTableVersion(self.caller, id, version))

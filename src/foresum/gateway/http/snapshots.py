@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 from aiohttp import web
+from aiohttp.abc import AbstractStreamWriter
 from msgspec import Meta, Struct
 
 from foresum.gateway.front import Front
@@ -114,8 +115,29 @@ async def get_manifest(request: web.Request) -> web.Response:
 
 
 @routes.get(JOB + "/blobs/{blob}")
-async def get_blob(request: web.Request) -> web.Response:
-    return binary(await session(request).blob(request.match_info["id"], request.match_info["blob"]))
+async def get_blob(request: web.Request) -> web.StreamResponse:
+    id, blob = request.match_info["id"], request.match_info["blob"]
+    return _InParts(*await session(request).blob(id, blob))
+
+
+class _InParts(web.StreamResponse):
+    """It is written only once its handler has returned, as a later request may be the one to
+    collect it: see `SlowCalls`."""
+
+    def __init__(self, size: int, parts: AsyncIterator[memoryview]) -> None:
+        super().__init__()
+        self.content_type, self.content_length = "application/octet-stream", size
+        self._parts = parts
+
+    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        is_due = not self.prepared and request.method != "HEAD"
+        writer = await super().prepare(request)
+        try:
+            while is_due and (part := await anext(self._parts, None)):
+                await _write(request, self, part)
+        except Error as error:
+            raise _cut(request, str(error)) from error
+        return writer
 
 
 @routes.get(JOB + "/chunks")
@@ -252,7 +274,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
 
 
 async def _write(
-    request: web.Request,
+    request: web.BaseRequest,
     response: web.StreamResponse,
     data: bytes | memoryview,
     require_access: Callable[[bool], Awaitable[None]] | None = None,
@@ -266,9 +288,13 @@ async def _write(
             async with asyncio.timeout(STALL_SECONDS):
                 await response.write(view[start : start + WRITE_BYTES])
     except TimeoutError:
-        if request.transport:
-            request.transport.abort()
-        raise ConnectionResetError("the client has stopped reading") from None
+        raise _cut(request, "the client has stopped reading") from None
+
+
+def _cut(request: web.BaseRequest, why: str) -> ConnectionResetError:
+    if request.transport:
+        request.transport.abort()
+    return ConnectionResetError(why)
 
 
 async def _events(request: web.Request, after: int, window: Window) -> AsyncIterator[bytes]:

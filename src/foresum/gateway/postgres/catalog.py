@@ -5,8 +5,10 @@ tables that this caller may read, so there is nothing else there to leak. What P
 differently is first respelled here, a token at a time.
 """
 
+import re
 import zlib
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from importlib.resources import files
 
 import pyarrow as pa
@@ -89,7 +91,27 @@ def _setup() -> Iterator[str]:
         yield f"CREATE MACRO {name}{', '.join(forms)};"
 
 
+def _resting_on(setup: str, *given: str) -> set[str]:
+    """These, and the views and macros that read them, however indirectly."""
+    made = re.findall(r"(?ms)^CREATE (?:OR REPLACE )?(?:VIEW|MACRO) (\w+)(.*?);$", setup)
+    names = set(given)
+    for name, body in made:  # each rests only on earlier ones
+        names |= {name} if names.intersection(WORD.findall(body)) else set()
+    return names
+
+
 SETUP = "\n".join(_setup())
+WORD = re.compile(r"\w+")
+_OF_TABLES = _resting_on(
+    SETUP, "_columns", *map("information_schema_{}".format, information.COLUMNS)
+)
+_OF_SCHEMAS = _resting_on(SETUP, "_schemas")
+
+
+def lists_tables(sql: str, has_temporary: bool) -> bool:
+    """Whether a respelled query needs the caller's tables. Only they tell of `pg_temp`."""
+    names = _OF_TABLES | _OF_SCHEMAS if has_temporary else _OF_TABLES
+    return not names.isdisjoint(WORD.findall(sql.lower()))
 
 
 def reads_catalog(tokens: list[Token]) -> bool:
@@ -120,7 +142,7 @@ def relations(
     pid: int,
 ) -> dict[str, pa.Table]:
     """What the views rest on. A table keeps its oid for as long as no other's name collides."""
-    columns, taken = [], set[int]()
+    owns, columns, places, taken = [], [], list[int](), set[int]()
 
     def oid_of(name: str) -> int:
         oid = FIRST_OID + zlib.crc32(name.lower().encode()) % 2**30
@@ -132,15 +154,18 @@ def relations(
     spaces = dict(BUILT_IN)
     spaces |= {TEMPORARY: 13001} if any(table.schema == TEMPORARY for table in tables) else {}
     spaces |= {schema.name: oid_of(f"{schema.name}.") for schema in schemas}
-    for table in tables:
+    for place, table in enumerate(tables):
         key = f"{table.schema}.{table.name}".lower().removeprefix(f"{PUBLIC}.")
         own = oid_of(key), table.name, key, spaces.get(table.schema), table.schema
-        for number, (name, kind) in enumerate(table.columns.items(), 1):
-            facts = name, number, types.column_oid(kind), types.modifier_of(kind)
-            columns.append((*own, table.rows, table.size, table.view, *facts))
-    rows = [dict(zip(_COLUMNS.names, column, strict=True)) for column in columns]
+        owns.append((*own, table.rows, table.size, table.view))
+        places += [place] * len(table.columns)
+        numbered = enumerate(table.columns.items(), 1)
+        columns += [(name, number, *_type_of(kind)) for number, (name, kind) in numbered]
+    listed = information.table_of(owns, _TABLES).take(pa.array(places, pa.int32())).columns
+    listed += information.table_of(columns, _COLUMNS).columns
     shown = pa.table({"name": list(settings.values), "setting": list(settings.values.values())})
-    given = {"_columns": pa.Table.from_pylist(rows, _COLUMNS), "_types": _TYPES, "_settings": shown}
+    given = {"_types": _TYPES, "_settings": shown}
+    given["_columns"] = pa.table(listed, _TABLES.names + _COLUMNS.names)
     given["_schemas"] = pa.table({"oid": list(spaces.values()), "nspname": list(spaces)})
     given["_caller"] = pa.table({"name": [user], "_pid": pa.array([pid], pa.int32())})
     for name in information.COLUMNS:
@@ -149,16 +174,24 @@ def relations(
     return given
 
 
+@lru_cache(maxsize=256)
+def _type_of(ours: str) -> tuple[int, int]:
+    return types.column_oid(ours), types.modifier_of(ours)
+
+
+@lru_cache(maxsize=256)
 def _spelling(ours: str) -> tuple[str, str]:
     row = _TYPES["oid"].to_pylist().index(types.column_oid(ours))
     return _TYPES["spelling"][row].as_py(), _TYPES["typname"][row].as_py()
 
 
-_COLUMNS = pa.schema(
+_TABLES = pa.schema(
     {"relid": pa.int64(), "relname": pa.string(), "_key": pa.string()}
     | {"relnamespace": pa.int64(), "_schema": pa.string(), "reltuples": pa.float64()}
-    | {"size": pa.int64(), "_view": pa.string(), "attname": pa.string(), "attnum": pa.int16()}
-    | {"atttypid": pa.int64(), "atttypmod": pa.int32()}
+    | {"size": pa.int64(), "_view": pa.string()}
+)
+_COLUMNS = pa.schema(
+    {"attname": pa.string(), "attnum": pa.int16(), "atttypid": pa.int64(), "atttypmod": pa.int32()}
 )
 _TYPES = pa.Table.from_pylist(
     [

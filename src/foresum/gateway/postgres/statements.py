@@ -15,7 +15,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import NamedTuple, cast
 
@@ -33,7 +33,7 @@ from foresum.gateway.postgres import (
     users,
     writes,
 )
-from foresum.gateway.postgres.aside import aside
+from foresum.gateway.postgres.aside import aside, aside_for_catalog
 from foresum.gateway.postgres.estimates import Shape, notice_of
 from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
@@ -330,8 +330,7 @@ class StatementRunner:
     async def _compared(self, tokens: list[Token], params: list[Parameter]) -> untyped.Compared:
         front, params = self._session.front, cast(list[Parameter], portable(params))
         if await aside(len(tokens), _is_evaluated, tokens):
-            evaluate = replace(await self._evaluation(tokens, []), open_params=params)
-            return next(iter((await patiently(lambda: front.ask(evaluate))).to_pylist()), {})
+            return next(iter((await self._evaluated(tokens, [], params)).to_pylist()), {})
         request = await self._request(await self._with_user(tokens, params), params)
         sql = (await _read(request)).query
         ask = Translate(self._session.caller, sql, params, is_for_types=True)
@@ -434,17 +433,29 @@ class StatementRunner:
                     why = f"a search_path with {schema.name} is not supported"
                     raise SqlError(UNSUPPORTED, f"{why}. Write each table's schema before its name")
 
-    async def _evaluation(self, tokens: list[Token], params: list[Parameter]) -> Evaluate:
-        front, caller, settings = self._session.front, self._session.caller, self._settings
+    async def _evaluated(
+        self,
+        tokens: list[Token],
+        params: list[Parameter],
+        open_params: list[Parameter] | None = None,
+    ) -> pa.Table:
+        front, caller = self._session.front, self._session.caller
         sql = await aside(len(tokens), _for_catalog, tokens, params, caller.user)
-        needs_tables = (
-            await aside(len(tokens), catalog.reads_catalog, tokens) or "to_regclass" in sql
-        )
-        schemas = await patiently(lambda: front.ask(ListSchemas(caller))) if needs_tables else []
+        is_catalog = await aside(len(tokens), catalog.reads_catalog, tokens) or "to_regclass" in sql
+        has_temporary = bool(caller.uncommitted and caller.uncommitted.temporary)
+        lists = is_catalog and await aside(len(tokens), catalog.lists_tables, sql, has_temporary)
+        async with front.listings.of(caller.user) if lists else nullcontext():
+            ask = replace(await self._evaluation(sql, is_catalog, lists), open_params=open_params)
+            return await patiently(lambda: front.ask(ask))
+
+    async def _evaluation(self, sql: str, needs_schemas: bool, needs_tables: bool) -> Evaluate:
+        front, caller, settings = self._session.front, self._session.caller, self._settings
+        schemas = await patiently(lambda: front.ask(ListSchemas(caller))) if needs_schemas else []
         tables = await patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         count = sum(len(table.columns) for table in tables)
         who = caller.user, activity.pid_of(self._outcomes.label)
-        relations = await aside(count, catalog.relations, sql, tables, schemas, settings, *who)
+        facts = sql, tables, schemas, settings
+        relations = await aside_for_catalog(count, catalog.relations, *facts, *who)
         lister = self._plain if activity.VIEW in sql.lower() else None
         relations["_running"] = await patiently(lambda: activity.running(lister))
         zone, now = settings.get("timezone"), self._transaction.isolation.began or time.time()
@@ -453,8 +464,7 @@ class StatementRunner:
     async def _evaluate(
         self, tokens: list[Token], params: list[Parameter], is_run: bool
     ) -> ResultSet:
-        ask = await self._evaluation(tokens, params)
-        rows = await patiently(lambda: self._session.front.ask(ask))
+        rows = await self._evaluated(tokens, params)
         rows = await activity.carried_out(tokens, rows, self._plain if is_run else None)
         return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 

@@ -33,8 +33,11 @@ def relation(
     """`tables` are those that the caller may read."""
     names = COLUMNS[name].split()
     schema = pa.schema((each, pa.int32() if each in _NUMBERS else pa.string()) for each in names)
-    rows = [dict(zip(names, row, strict=True)) for row in _rows(name, tables, schemas, spell)]
-    return pa.Table.from_pylist(rows, schema)
+    return table_of(list(_rows(name, tables, schemas, spell)), schema)
+
+
+def table_of(rows: Sequence[Sequence[object]], schema: pa.Schema) -> pa.Table:
+    return pa.table([[row[at] for row in rows] for at in range(len(schema))], schema=schema)
 
 
 def _rows(

@@ -152,6 +152,43 @@ def test_a_coordinator_that_is_stuck_in_a_crowd_is_left_in_the_end(scripted, mon
         assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 1
 
 
+@pytest.fixture
+def in_a_crowd(monkeypatch):
+    monkeypatch.setattr(transport.crowds, "is_crowded", lambda _: True)
+    monkeypatch.setattr(transport, "SILENCE", 3600)
+    monkeypatch.setattr(race, "CROWD_LATE", 0.01)
+
+
+def bereaved(path):
+    health = msgspec.json.encode(Health("c", True, 1, crowded=True, unfit=1))
+    return (200, health) if path == "/health" else JOB
+
+
+def test_a_crowd_leaves_a_coordinator_that_is_given_up_for_any_other(
+    scripted, in_a_crowd, monkeypatch
+):
+    monkeypatch.setattr(race, "CROWD_PROBE", 0.01)
+    with connect(scripted(lambda _: None), scripted(bereaved), scripted(bereaved)) as db:
+        chosen = set()
+        for _ in range(40):
+            db._transport._shunned_until[0] = 0.0
+            chosen.add(db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator)
+    assert chosen == {1, 2}
+
+
+def test_a_crowd_keeps_a_late_coordinator_though_a_third_is_lost(scripted, in_a_crowd, monkeypatch):
+    def late(path):
+        if path == "/health":
+            checks.release()
+            return bereaved(path)
+        return checks.acquire() and checks.acquire() and JOB
+
+    monkeypatch.setattr(race, "CROWD_PROBE", 3600)
+    checks = threading.Semaphore(0)
+    with connect(scripted(late), scripted(bereaved)) as db:
+        assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 0
+
+
 def test_submits_are_spread_over_the_coordinators(scripted, monkeypatch):
     monkeypatch.setattr(race, "LATE", 3600)
     servers = [scripted(lambda _: JOB) for _ in range(3)]

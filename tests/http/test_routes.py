@@ -80,7 +80,7 @@ def test_a_story_and_a_snapshot_list_every_chunk(http, finished, ad_log):
 def test_health_load_and_metrics(http, finished):
     health = http("GET", "/health").json()
     assert isinstance(health.pop("crowded"), bool) and isinstance(health.pop("slow"), bool)
-    assert health == {"name": "coordinator-0", "ok": True, "workers": 2, "problem": ""}
+    assert health == {"name": "coordinator-0", "ok": True, "workers": 2, "problem": "", "unfit": 0}
     pool = http("GET", "/v1/pool").json()
     assert (pool["coordinators"], pool["price"]) == ({"coordinator-0": True}, 16)
     metrics = http("GET", "/metrics").data.decode()

@@ -197,9 +197,9 @@ class Transport:
                     others = [following, *(set(range(len(self._pools))) - {number, following})]
                     own, *rivals = (partial(self._is_crowded, n) for n in (number, *others))
                     patiently = partial(ask, silence=CROWDED * SILENCE)
-                    is_crowded = partial(crowds.is_crowded, self.url)
+                    signs = partial(crowds.is_crowded, self.url), partial(self._has_lost, following)
                     with crowds.submitting(self.url):
-                        data = race((self.url, number), patiently, own, rivals, silence, is_crowded)
+                        data = race((self.url, number), patiently, own, rivals, silence, *signs)
                 else:
                     data = sheltered(ask)
                 while data is None:
@@ -266,13 +266,22 @@ class Transport:
         while not self._closed:
             now = time.monotonic()
             order = [(first + step) % size for step in range(size)]
+            if crowds.is_crowded(self.url):  # or all who lose one would turn to its neighbour
+                order[1:] = random.sample(order[1:], size - 1)
             order.sort(key=lambda n: (self._is_slow(n), max(self._shunned_until[n], now)))
             yield from zip_longest(order, order[1:])
 
     def _is_slow(self, number: int) -> bool:
         return slow.is_slow(self._addresses[number], partial(self._is_crowded, number))
 
+    def _has_lost(self, number: int) -> bool:
+        """Whether that coordinator finds another unfit."""
+        return bool(self._health(number).get("unfit"))
+
     def _is_crowded(self, number: int) -> bool:
+        return bool(self._health(number).get("crowded"))
+
+    def _health(self, number: int) -> dict[str, object]:
         try:
             health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
         except Unavailable as error:
@@ -281,9 +290,9 @@ class Transport:
             raise
         facts = Reply(health, number).json(dict[str, object])
         slow.note(self._addresses[number], bool(facts.get("slow")))
-        if is_crowded := bool(facts.get("crowded")):
+        if facts.get("crowded"):
             crowds.note(self.url)
-        return is_crowded
+        return facts
 
     def _ask(
         self,

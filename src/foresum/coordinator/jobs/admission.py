@@ -195,10 +195,15 @@ class Admission:
         """By user, the job that is taken to be long by nature, until it is ready."""
         self._burst: set[str] = set()
         """The users let in since the first queue was last short, up to its share of a burst."""
-        self._share = 1 / max(1, len(config.coordinators))
+        self.count_fit: Callable[[], int] = lambda: len(config.coordinators)
+        """Of coordinators, which share the new jobs."""
         self.require_disk: Callable[[], None] = lambda: None
         """Raises while the coordinators have no room for new work."""
         store.listeners.append(self._follow)
+
+    @property
+    def _share(self) -> float:
+        return 1 / max(1, self.count_fit())
 
     @property
     def is_full(self) -> bool:

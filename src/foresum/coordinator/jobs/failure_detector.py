@@ -212,6 +212,12 @@ class FailureDetector:
         return self.verdicts.fit if is_in_touch else []
 
     @property
+    def given_up(self) -> int:
+        """How many others have been unfit for long enough to lose their jobs."""
+        verdicts, others = self.verdicts, self._peers if self.fit else ()
+        return sum(verdicts.unfit_for(name) >= verdicts.patience(name) for name in others)
+
+    @property
     def is_slow(self) -> bool:
         """Whether this coordinator is slow. It knows that even if its own beats do not arrive."""
         return self._me in self.slow or self.verdicts.is_named(self._me)

@@ -103,7 +103,7 @@ class PoolAnswers:
         if not (problem := self.trouble()) and not await self.quorum.is_reached():
             problem = "it cannot reach a quorum"
         facts = not problem, len(self.workers.live), self.jobs.is_crowded, problem
-        return Health(self.name, *facts, slow=self.detector.is_slow)
+        return Health(self.name, *facts, slow=self.detector.is_slow, unfit=self.detector.given_up)
 
     async def pool(self) -> PoolInfo:
         loads = await self.planners.least_busy().link.call(Census(), dict[str, Load], SECONDS)

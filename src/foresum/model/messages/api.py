@@ -280,3 +280,5 @@ class Health(Struct, frozen=True):
     """Why it is not `ok`."""
     slow: bool = False
     """Whether it is far slower than the other coordinators, so that clients should prefer them."""
+    unfit: int = 0
+    """How many other coordinators it has given up."""

@@ -8,6 +8,7 @@ import pytest
 from foresum.coordinator.pool.groups import Groups
 from foresum.coordinator.pool.placement import Need, plan
 from foresum.model.catalog.entry import SourceState
+from foresum.model.synopses import placement
 from foresum.model.synopses.placement import RINGS, Site, place_shards
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import summaries
@@ -88,3 +89,26 @@ def test_one_worker_with_all_the_originals_fills_no_other():
     pool = pool_of(60, 3)
     held = placed(pool, ["w0"] * 1000, dict.fromkeys(pool, 1.0))
     assert Counter(name for names in held for name in names - {"w0"}).most_common(1)[0][1] < 100
+
+
+@pytest.mark.parametrize(("zones", "copies"), [(3, 3), (2, 3), (2, 2)])
+def test_to_place_shards_is_not_quadratic_with_few_zones(monkeypatch, zones, copies):
+    def steps_for(workers):
+        draw, steps[:] = random.Random(1), []
+        pool = {
+            name: site._replace(weight=draw.choice([1, 0.6, 0.3]))
+            for name, site in pool_of(workers, zones).items()
+        }
+        rest = {name: site for name, site in pool.items() if site.zone != "z0"}
+        before = ()
+        for sites in pool, rest, pool:
+            before = place_shards(8 * workers, sites, 1, before, copies=copies)
+        return len(steps)
+
+    def is_apart(*arguments):
+        steps.append(None)
+        return real(*arguments)
+
+    steps, real = [], placement._Deal._is_apart
+    monkeypatch.setattr(placement._Deal, "_is_apart", is_apart)
+    assert steps_for(384) < 6 * steps_for(96)

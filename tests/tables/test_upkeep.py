@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.catalog import throttle
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses import upkeep
@@ -239,3 +240,25 @@ async def test_a_blob_that_is_swept_before_its_entry_is_written_is_stored_again(
     await entries.blobs.remove(entries.blobs.local.condemn())
     assert await entries.write(Entry(name="t", lookup=blob), 0)
     assert entries.blobs.local.read(blob) == b"rows that a dropped table had too"
+
+
+async def test_a_few_tables_are_built_at_once_and_an_awaited_one_first(scene, monkeypatch):
+    async def look_until(count):
+        while len(scene.builds) < count:
+            await scene.first.look_after(await scene.entries.all())
+            await asyncio.sleep(0.01)
+        return {key.removeprefix(upkeep.CLAIMS) for key in await ledger.list(upkeep.CLAIMS)}
+
+    for name in "BRIEF_SECONDS", "LONG_SECONDS":
+        monkeypatch.setattr(throttle, name, inf)
+    (first, _), ledger = await scene.entries.read("t"), scene.entries.ledger
+    for name in (f"u{n}" for n in range(9)):
+        assert await scene.entries.write(replace(first, name=name, lineage=name, version=1), 0)
+    assert await look_until(upkeep.BUILDS) == {"one", "u0", "u1", "u2"}
+    waiting = asyncio.create_task(scene.first.wait("u7"))
+    await asyncio.sleep(0)
+    while not scene.first._watches["u7"].awaited:
+        await asyncio.sleep(0.01)
+    scene.builds[0].set_result("first")
+    assert await look_until(upkeep.BUILDS + 1) == {"u7", "u0", "u1", "u2"}
+    waiting.cancel()

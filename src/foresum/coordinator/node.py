@@ -74,7 +74,7 @@ from foresum.coordinator.worker_names import Names
 from foresum.coordinator.writes.litter import Litter
 from foresum.coordinator.writes.restored import RestoredFiles
 from foresum.folders import with_room
-from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger, keys_under
+from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger, decoded
 from foresum.model.catalog.entry import Entry
 from foresum.model.catalog.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.model.codec import decode
@@ -116,8 +116,9 @@ class Coordinator:
             self.ledger = self._etcd.ledger
         else:
             self.ledger = self._lone = SqliteLedger(folder / "ledger.sqlite")
-        self._largest = 0
-        """The bytes of the largest table."""
+        self._sizes: dict[str, int] = {}
+        self._preloads: dict[str, control.Preload] = {}
+        """These two are by a table's key, with the one that changed last at the end."""
         self.mirror = Mirror(self.ledger)
         self.store = JobStore(self.mirror)
         manifests = Manifests(self.store, self.blobs)
@@ -153,6 +154,7 @@ class Coordinator:
         )
         self._room = Room(self.blobs.local.free, self.detector, len(members))
         self._admission.require_disk = self.catalog.quotas.require_disk = self._room.require
+        self._admission.count_fit = lambda: len(members) - self.detector.given_up
         self.retention.free = self._room.free
         self.jobs = Jobs(
             config.limits,
@@ -230,7 +232,8 @@ class Coordinator:
         return self._archive.ends() | self._tokens.ends() | drains.dates(self.mirror.records)
 
     def _scan_seconds(self) -> float:
-        return BYTE_SECONDS_OF_A_POOL * self._largest / max(len(self.workers.live), 1)
+        largest = max(self._sizes.values(), default=0)
+        return BYTE_SECONDS_OF_A_POOL * largest / max(len(self.workers.live), 1)
 
     def _trouble(self) -> str:
         if alarms := self._etcd.alarms if self._etcd else ():
@@ -332,13 +335,16 @@ class Coordinator:
                             self.catalog.traffic.note(id, job.submitted, demand, stage)
 
     def _preload_tables(self, changes: Mapping[str, object]) -> None:
-        if any(key.startswith(TABLES) for key in changes):
-            records = [self.mirror.records[key] for key in keys_under(self.mirror.records, TABLES)]
-            entries = [decode(r.value, Entry) for r in sorted(records, key=lambda r: r.revision)]
-            self._largest = max((entry.size for entry in entries), default=0)
-            self.planners.preload(
-                [control.Preload(e.table, e.synopsis) for e in entries if e.table]
-            )
+        view, keys = self.mirror.records, [key for key in changes if key.startswith(TABLES)]
+        for key in keys:
+            self._sizes.pop(key, None)
+            self._preloads.pop(key, None)
+        for key in sorted(filter(view.__contains__, keys), key=lambda key: view[key].revision):
+            self._sizes[key] = (entry := decoded(view, key, Entry)).size
+            if entry.table:
+                self._preloads[key] = control.Preload(entry.table, entry.synopsis)
+        if keys:
+            self.planners.preload(list(self._preloads.values()))
 
     def _handlers(self) -> Handlers:
         return {

@@ -12,7 +12,7 @@ from foresum.ledger.base import (
     revision_of,
 )
 from foresum.ledger.etcd import EtcdLedger
-from foresum.ledger.indexed import keys_under
+from foresum.ledger.indexed import decoded, keys_under
 from foresum.ledger.member import BARRIERS, EtcdMember
 from foresum.ledger.memory import MemoryLedger
 from foresum.ledger.mirror import Mirror
@@ -34,6 +34,7 @@ __all__ = [
     "Update",
     "View",
     "WriteOff",
+    "decoded",
     "extra_seconds",
     "fits",
     "keys_under",

@@ -18,11 +18,11 @@ Nothing here waits. `service.dispatch` applies it, and catches up with the ledge
 """
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from difflib import get_close_matches
-from functools import lru_cache
-from itertools import chain, pairwise
+from functools import cache, lru_cache, partial
+from itertools import chain, islice, pairwise
 from typing import Literal
 
 from cachetools import LRUCache, cached
@@ -31,7 +31,7 @@ from msgspec.structs import replace
 from foresum.coordinator.access.identity import guard_under, id_made_by, id_of, live_name
 from foresum.coordinator.access.job_tables import tables_of
 from foresum.engine import quote
-from foresum.ledger import View, keys_under
+from foresum.ledger import View, decoded, keys_under
 from foresum.model.caching import digest_of
 from foresum.model.catalog.access import (
     EVERYONE,
@@ -68,6 +68,18 @@ AUDIT = "system.audit"
 SPELLS_TYPES = re.compile(r"(?i)typeof|\b(describe|desc\s+select|show|summarize)\b")
 UNTRACED = "untraced"
 """The id of no table, so that no grant holds for it."""
+COMPARED = 64
+
+
+class _NoTable(NotFound):
+    """Its hint is worked out only if it is shown. Most are suppressed."""
+
+    def __init__(self, message: str, hint: Callable[[], str] = str) -> None:
+        super().__init__(message)
+        self._hint = cache(hint)
+
+    def __str__(self) -> str:
+        return super().__str__() + self._hint()
 
 
 class Access:
@@ -76,10 +88,19 @@ class Access:
 
     def tables(self, caller: Caller) -> list[Entry]:
         """Those that the caller may read, by name."""
-        keys = sorted(keys_under(self._view, TABLES))
-        entries = (decode(self._view[key].value, Entry) for key in keys)
+        return list(self._readable(caller, sorted(keys_under(self._view, TABLES))))
+
+    def _readable(self, caller: Caller, keys: Iterable[str]) -> Iterator[Entry]:
+        entries = (decoded(self._view, key, Entry) for key in keys)
         readable = (each for each in entries if self._may_read(caller, each.name, each.guard))
-        return [entry for entry in readable if self.may_know(caller, entry)]
+        return (entry for entry in readable if self.may_know(caller, entry))
+
+    def _hint(self, caller: Caller, name: str) -> str:
+        """Only the names that share the most pairs of letters with it are compared in full."""
+        pairs, keys = set(pairwise(key_of(name))), sorted(keys_under(self._view, TABLES))
+        keys.sort(key=lambda key: len(pairs.symmetric_difference(pairwise(key))))
+        names = [entry.name for entry in islice(self._readable(caller, keys), COMPARED)]
+        return "".join(f". Did you mean {near}?" for near in get_close_matches(name, names, 1))
 
     def may_know(self, caller: Caller, entry: Entry) -> bool:
         """A view's query and columns are for its maker, and those who may read all beneath it."""
@@ -142,9 +163,7 @@ class Access:
     def table(self, caller: Caller, name: str) -> Entry:
         """The table, if the caller may read it."""
         if (entry := self.entry(name)) is None:
-            near = get_close_matches(name, [other.name for other in self.tables(caller)], 1)
-            hint = f". Did you mean {near[0]}?" if near else ""
-            raise NotFound(f"there is no table {name}{hint}")
+            raise _NoTable(f"there is no table {name}", partial(self._hint, caller, name))
         self.require_table(caller, entry, "read")
         return entry
 
@@ -241,8 +260,7 @@ class Access:
 
     def entry(self, name: str) -> Entry | None:
         """Whoever may read it."""
-        record = self._view.get(key_of(name))
-        return record and _entry_in(record.value)
+        return decoded(self._view, key, Entry) if (key := key_of(name)) in self._view else None
 
     def _granted(self, name: str, guard: Guard) -> Mapping[tuple[str, str], Grant]:
         now = live_name(self._view, id_of(name, guard), name)
@@ -396,11 +414,6 @@ def _may_be_pinned(job: Job, name: str) -> bool:
     named = {each.lower() for each in (*job.lookups, *job.others)}
     is_main_unlisted = bool(job.table) and job.reads.keys() <= named
     return is_main_unlisted or name.lower() in named or name.lower() in job.reads
-
-
-@lru_cache(maxsize=16)
-def _entry_in(stored: bytes) -> Entry:
-    return decode(stored, Entry)
 
 
 @lru_cache(maxsize=1024)

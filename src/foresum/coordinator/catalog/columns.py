@@ -46,6 +46,7 @@ _is_describing = ContextVar("is_describing", default=False)
 """A view may itself read the list of columns."""
 COSTLY_SECONDS, COSTLY_KEPT_SECONDS = 1.0, 3600.0
 """A view that takes so long to fail is not tried again for so long, unless its tables change."""
+LISTED_AT_ONCE = 64
 KEPT_BYTES = 32 << 20
 """By each cache of columns."""
 
@@ -162,6 +163,8 @@ class Columns:
             columns = await self.sql_types(caller, entry)
             view = entry.view.sql if entry.view else ""
             listed.append(TableColumns(entry.name, entry.rows, entry.size, columns, view))
+            if not len(listed) % LISTED_AT_ONCE:
+                await asyncio.sleep(0)
         return listed
 
     async def hidden(self, caller: Caller, entry: Entry) -> set[str]:

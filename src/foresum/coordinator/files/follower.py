@@ -23,6 +23,7 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.throttle import Throttle
 from foresum.coordinator.files import partial_deletions
 from foresum.coordinator.files.departures import Departures
 from foresum.coordinator.files.former_homes import returned
@@ -140,7 +141,9 @@ class Follower:
         self._departures = Departures(looker.workers, refresher)
         self._reverted: dict[str, float] = {}
         """By holder, the last return to an earlier listing for which surveys were shut out."""
-        self._unsettled_since = inf
+        self._unsettled_since, self._awaited_since = inf, -inf
+        self.throttle = Throttle(1)
+        """Of refreshes. All of a coordinator's followers are given the same."""
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
         self._is_hurried = self._is_running = self._lacked_workers = False
         self._wake, self._ended = asyncio.Event(), asyncio.Event()
@@ -261,6 +264,7 @@ class Follower:
 
     async def await_round(self, since: float, patience: float) -> bool:
         """Wait for a round that began after that time. False if one has taken too long."""
+        self._awaited_since = max(self._awaited_since, since)
         with suppress(TimeoutError):
             while self.tried < since:
                 is_running = self._is_running
@@ -306,6 +310,9 @@ class Follower:
             with suppress(TimeoutError):
                 await wait_for(self._wake.wait(), due - now)
         return None
+
+    def _is_awaited(self) -> bool:
+        return self.tried < self._awaited_since or self.is_suspect
 
     def _is_idle(self) -> bool:
         return time.monotonic() - self.used > IN_USE_SECONDS
@@ -476,14 +483,15 @@ class Follower:
                     self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                     self._stirred.update(looks.seen)
                     return looks._replace(as_of=earlier.as_of)
-            began = time.monotonic()
-            try:
-                async with self._refresher.turn(entry.name):
-                    taken = await self._take(entry, places, looks, ended)
-            finally:
-                rest = max(REST * (time.monotonic() - began), LEAST_REST)
-                self._rest_until = time.monotonic() + min(rest, LONGEST_GAP / 2)
-                self._retry_at = time.monotonic() + 4 * rest
+            async with self.throttle.turn(self._is_awaited):
+                began = time.monotonic()
+                try:
+                    async with self._refresher.turn(entry.name):
+                        taken = await self._take(entry, places, looks, ended)
+                finally:
+                    rest = max(REST * (time.monotonic() - began), LEAST_REST)
+                    self._rest_until = time.monotonic() + min(rest, LONGEST_GAP / 2)
+                    self._retry_at = time.monotonic() + 4 * rest
             if taken:
                 return taken
             outrun.append((table, looks))

@@ -22,6 +22,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.throttle import Throttle
 from foresum.coordinator.files import content_hashes
 from foresum.coordinator.files.announced_follower import AnnouncedFollower
 from foresum.coordinator.files.follower import Follower
@@ -50,6 +51,7 @@ The latter first lets new text files lie still."""
 LOOK_SECONDS, OUTAGE_SECONDS = 2.0, 5.0
 MOVE_SECONDS = 60.0
 LOOKUP_TRIES = 3
+REFRESHES = 8
 
 
 class Upgrader(Protocol):
@@ -81,7 +83,7 @@ class Following:
         self._proved: dict[str, int] = {}
         """The version whose samples its footers were last held to. These four are by lineage."""
         self._background = Background()
-        self._scrubs = Scrubs(refresher)
+        self._scrubs, self.throttle = Scrubs(refresher), Throttle(REFRESHES)
         self.races = Races(entries, looker.workers, self._background)
 
     def look_after(self, entries: list[Entry]) -> None:
@@ -404,6 +406,7 @@ class Following:
         if follower is None:
             kind = AnnouncedFollower if entry.is_announced else Follower
             follower = kind(entry, self._leads(entry), *self._parts)
+            follower.throttle = self.throttle
             for other in self._followers.values():
                 follower.succeed(other)
             self._followers[entry.lineage] = follower

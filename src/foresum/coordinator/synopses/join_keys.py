@@ -35,6 +35,10 @@ def is_news(entry: Entry, shared: Shared) -> bool:
     )
 
 
+def is_compared(entry: Entry) -> bool:
+    return entry.wants_synopses and not (entry.lookup or entry.is_deferred)
+
+
 class SharedIds:
     def __init__(self, entries: Entries, tuning: RollupTuning) -> None:
         self._entries, self._tuning = entries, tuning
@@ -47,8 +51,7 @@ class SharedIds:
         Neither table is a lookup, and one of them is large enough for shards. Tables with just the
         same columns are seldom joined, so they do not count for each other.
         """
-        tables = [e for e in entries if e.wants_synopses and not (e.lookup or e.is_deferred)]
-        tables = sorted(tables, key=lambda entry: -entry.size)[:MOST_TABLES]
+        tables = sorted(filter(is_compared, entries), key=lambda entry: -entry.size)[:MOST_TABLES]
         least = self._tuning.least_sharded_rows
         large = {e.lineage for e in tables if (e.rows or e.size / TEXT_ROW_BYTES) >= least}
         columns, shared = {}, defaultdict[str, Shared](dict)

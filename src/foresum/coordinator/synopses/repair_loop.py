@@ -24,9 +24,8 @@ from foresum.coordinator.synopses.build_tasks import speeds
 from foresum.coordinator.synopses.pack_holders import (
     known_stocks,
 )
-from foresum.ledger import Mirror, keys_under
+from foresum.ledger import Mirror, decoded, keys_under
 from foresum.model.catalog.entry import TABLES, Entry
-from foresum.model.codec import decode
 from foresum.model.errors import Error, NotFound, Unavailable
 from foresum.model.synopses.placement import Site, site_of
 from foresum.model.synopses.shards import Shards
@@ -104,7 +103,7 @@ class Rounds(ABC):
     def _tables(self) -> list[Entry]:
         records = self._mirror.records
         keys = [] if CLOSED in records else keys_under(records, TABLES)
-        return [decode(records[key].value, Entry) for key in keys]
+        return [decoded(records, key, Entry) for key in keys]
 
     def _sites(self) -> dict[str, Site]:
         sites = {}

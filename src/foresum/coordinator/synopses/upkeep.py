@@ -30,10 +30,11 @@ from msgspec.structs import replace
 
 from foresum.blobs import owns_drafts
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.throttle import Throttle
 from foresum.coordinator.pool.workers import Workers
 from foresum.coordinator.synopses.build_tasks import LOCATING_SECONDS, NO_WORKER_SECONDS, speeds
 from foresum.coordinator.synopses.build_workers import BUILD_BYTES_S, Troubles
-from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_news
+from foresum.coordinator.synopses.join_keys import Shared, SharedIds, is_compared, is_news
 from foresum.coordinator.synopses.pack_holders import (
     Holdings,
     follow_stock,
@@ -79,6 +80,7 @@ REST_SECONDS, REST_SECONDS_EACH = 2.0, 4e-4
 of a growing table are taken many at a time."""
 BUILD_READINGS = 10
 """A build by a new choice takes about as long as so many readings of the table."""
+BUILDS = 4
 TRIES = 8
 """Of a write to an entry, as refreshes may come between it and its read."""
 log = logging.getLogger(__name__)
@@ -228,6 +230,10 @@ class Upkeep:
         self._traffic, self._shared_ids = traffic, SharedIds(entries, traffic.tuning)
         self._entries, self._ledger, self._workers = entries, entries.ledger, workers
         self._watches: dict[str, _Watch] = {}
+        self._wanted: dict[str, Entry] = {}
+        self._shares: dict[str, Shared] = {}
+        """These two are by lineage, as they last were."""
+        self.throttle = Throttle(BUILDS)
         self._contents = alru_cache(maxsize=4)(self._load_contents)
         self._manned_at = time.monotonic()
         """When a worker was last seen to be connected."""
@@ -241,13 +247,24 @@ class Upkeep:
             await self._ledger.commit({}, {}, [CLAIMS + lineage, BEATS + lineage])
         self._manned_at = time.monotonic() if self._workers.live else self._manned_at
         can_try = self._workers.live or time.monotonic() > self._manned_at + NO_WORKER_SECONDS
-        shared = await self._shared_ids.of(entries)
+        self._shares, self._wanted = await self._shared_ids.of(entries), wanted
         for lineage, entry in wanted.items():
-            watch = self._watches.setdefault(lineage, _Watch())
+            if (watch := self._watches.get(lineage)) is None:
+                watch = self._watches[lineage] = _Watch()
             is_free = watch.build is None or watch.build.done()
-            has_news = is_news(entry, shared.get(lineage, {}))
-            if is_free and can_try and watch.is_due(entry, self._is_review_due(entry), has_news):
-                watch.build = asyncio.create_task(self._claim_and_build(entry, watch))
+            if is_free and can_try and self._is_due(entry, watch):
+                watch.build = asyncio.create_task(self._build_in_turn(entry, watch))
+
+    def _is_due(self, entry: Entry, watch: _Watch) -> bool:
+        has_news = is_news(entry, self._shares.get(entry.lineage, {}))
+        return watch.is_due(entry, self._is_review_due(entry), has_news)
+
+    async def _build_in_turn(self, due: Entry, watch: _Watch) -> None:
+        """Another coordinator may have built it meanwhile."""
+        async with self.throttle.turn(lambda: watch.awaited > due.built):
+            entry = self._wanted.get(due.lineage)
+            if entry and (entry is due or self._is_due(entry, watch)):
+                await self._claim_and_build(entry, watch)
 
     def _is_review_due(self, entry: Entry) -> bool:
         def build_seconds() -> float:
@@ -276,6 +293,8 @@ class Upkeep:
         return entry
 
     async def _shared(self, entry: Entry) -> Shared:
+        if not is_compared(entry):
+            return {}
         return (await self._shared_ids.of(await self._entries.all())).get(entry.lineage, {})
 
     async def _is_stored(self, entry: Entry) -> bool:

@@ -70,6 +70,8 @@ from foresum.tables.sources.listing import matches
 
 ROSTER = "catalog/workers"
 TICK_SECONDS = 0.5
+REST = 9
+"""Each write calls for a pass over all tables, which then rests for so many times its length."""
 CATCH_UP_SECONDS = 10.0
 """Catching up costs a commit, so most ticks take the mirror as it stands."""
 EXPIRY_SECONDS = 10.0
@@ -109,6 +111,7 @@ class Catalog:
         self.following = Following(
             self._entries, looker, self.refresher, lookups, seats, self.upgrades
         )
+        self._upkeep.throttle.gives_way_to = self.following.throttle
         self.announcer = Announcer(self._entries, mirror.records, self.refresher, self._safety)
         self._first_surveys = FirstSurveys[Entry](ledger)
         self._roster: set[str] = set()
@@ -444,10 +447,11 @@ class Catalog:
                     if self._workers.live.keys() - self._roster:
                         await self.enrol()
                     await self._mirror.sync(within)
-                    entries = list(tables.values())
+                    entries, began = list(tables.values()), time.thread_time()
                     await self._upkeep.look_after(entries)
                     self.upgrades.look_after(list(tables.values()))
                     self.following.look_after(list(tables.values()))
+                    await asyncio.sleep(min(REST * (time.thread_time() - began), TICK_SECONDS))
                 with suppress(TimeoutError):
                     await wait_for(self._entries.changed.wait(), TICK_SECONDS)
         finally:

@@ -15,6 +15,7 @@ from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from hashlib import blake2b
+from heapq import heappop, heappush, heapreplace
 from itertools import accumulate, permutations
 from typing import NamedTuple
 
@@ -176,6 +177,10 @@ class _Deal:
         self._partners, self._wide = partners, wide
         self._shards, self._pool, self._domains, self._quotas = shards, pool, domains, quotas
         self._load = Counter(name for held in shards for name in held)
+        self._heaps = defaultdict[str, list[tuple[float, int, str]]](list)
+        """By `wide` domain, its workers with their excess."""
+        for order, name in enumerate(quotas):
+            heappush(self._heaps[wide[name]], (self._excess(name), order, name))
 
     def fill(self, draw: random.Random, wanted: int) -> None:
         """Give each shard its missing copies. The slowest holders get the fastest partners."""
@@ -204,26 +209,48 @@ class _Deal:
         for place in range(len(seats))[:-TRIES:-1]:
             if self._is_apart(seats[place], held):
                 return seats.pop(place)
-        able = (name for name in self._quotas if self._is_apart(name, held))
-        return min(able, key=self._excess, default=None)
+        return self._emptiest(held)
+
+    def _emptiest(self, held: list[str]) -> str | None:
+        """Of those that may share a shard with these. Workers only gain copies in a fill, so one
+        whose place in its heap is out of date need only be moved down."""
+        wides, found = {self._wide[name] for name in held}, []
+        for wide, heap in self._heaps.items():
+            if wide in wides and (self._domains is self._wide or (held[1:] and len(wides) == 1)):
+                continue
+            passed = []
+            while heap:
+                excess, order, name = heap[0]
+                if excess != self._excess(name):
+                    heapreplace(heap, (self._excess(name), order, name))
+                elif self._is_apart(name, held):
+                    found.append(heap[0])
+                    break
+                else:
+                    passed.append(heappop(heap))
+            for each in passed:
+                heappush(heap, each)
+        return min(found)[2] if found else None
 
     def level(self, to_partners: bool) -> bool:
         """Pass copies from the fullest workers to the emptiest, and say whether any moved.
 
         A copy moves only if one of the two is a whole copy from its quota.
         """
-        holdings = defaultdict[str, list[list[str]]](list)
-        for held in self._shards:
-            for name in held:
-                holdings[name].append(held)
-        givers, takers = self._turns(1), self._turns(-1)[::-1]
+        holdings, givers, takers = self._holdings(), self._turns(1), self._turns(-1)[::-1]
         has_moved = False
+        refused = set[tuple[str, str]]()
         for giver in givers:
             for place in range(len(takers))[:-TRIES:-1]:
-                if self._pass(holdings[giver], giver, takers[place], to_partners):
+                if not self._may_pass(giver, taker := takers[place]):
+                    continue
+                if (kinds := (giver, taker if to_partners else self._domains[taker])) in refused:
+                    continue
+                if self._pass(holdings[giver], giver, taker, to_partners):
                     del takers[place]
                     has_moved = True
                     break
+                refused.add(kinds)
         return has_moved
 
     def unblock(self) -> bool:
@@ -235,8 +262,15 @@ class _Deal:
         if taker is None or self._excess(taker) > -2:
             return False
         givers = (name for name in self._quotas if self._excess(name) > self._excess(taker) + 1)
-        own = ((name, [held for held in self._shards if name in held]) for name in givers)
-        return any(self._pass(holding, name, taker, to_partners=False) for name, holding in own)
+        holdings = self._holdings()
+        return any(self._pass(holdings[name], name, taker, to_partners=False) for name in givers)
+
+    def _holdings(self) -> dict[str, list[list[str]]]:
+        holdings = defaultdict[str, list[list[str]]](list)
+        for held in self._shards:
+            for name in held:
+                holdings[name].append(held)
+        return holdings
 
     def _turns(self, sign: int) -> list[str]:
         """The workers above their quotas, or below, once for each copy, the furthest first."""
@@ -247,9 +281,10 @@ class _Deal:
         ]
         return [name for _, name in sorted(turns, key=lambda turn: turn[0])]
 
+    def _may_pass(self, giver: str, taker: str) -> bool:
+        return self._excess(giver) >= 1 or self._excess(taker) <= -1
+
     def _pass(self, holding: list[list[str]], giver: str, taker: str, to_partners: bool) -> bool:
-        if self._excess(giver) < 1 and self._excess(taker) > -1:
-            return False
         for place in reversed(range(len(holding))):
             others = [name for name in holding[place] if name != giver]
             if to_partners and not self._partners.get(taker, set()) >= set(others):

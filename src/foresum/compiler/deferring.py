@@ -3,18 +3,20 @@
 A join may drop every row that has the zero. `sql.postgres.zeros` writes these checks.
 """
 
-from foresum.compiler.expressions import Expr, columns_in
-from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Tree
+from dataclasses import replace
 
-_STRICT = "+", "-", "*", "/", "cast", "abs", "round", "=", ">="
+from foresum.compiler.expressions import Expr, Namer, columns_in
+from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Subquery, Tree
+
+_STRICT = "+", "-", "*", "/", "cast", "abs", "round", "=", ">=", "struct_extract"
 
 
 def with_checks_deferred(tree: Tree) -> Tree:
     has_check = any(_has_check(x) for rel in tree.walk() for x in rel.reads)
-    return tree.rewritten(_after_join) if has_check else tree
+    return tree.rewritten(lambda rel: _after_join(rel, tree.fresh)) if has_check else tree
 
 
-def _after_join(rel: Rel) -> Rel:
+def _after_join(rel: Rel, fresh: Namer) -> Rel:
     is_above = isinstance(rel, Filter) and any(isinstance(each, Join) for each in rel.walk())
     if not (isinstance(rel, Join) or is_above):
         return rel
@@ -23,11 +25,11 @@ def _after_join(rel: Rel) -> Rel:
         needed = set(columns_in(rel.reads))
         if isinstance(rel, Join) and _is_padded(rel, side) and isinstance(each, Project):
             needed |= {column for column, x in each.items.items() if not _stays_null(x)}
-            narrower, own = _without_checks(each, needed)
+            narrower, own = _without_checks(each, needed, fresh)
             if all(map(_stays_null, own.values())):
                 inputs[side], late = narrower, late | own
         elif not isinstance(rel, Join) or (rel.keeps_apart(side) and not rel.is_lateral):
-            inputs[side], own = _without_checks(each, needed)
+            inputs[side], own = _without_checks(each, needed, fresh)
             late |= own
     return Project([rel.over(*inputs)], {c: late.get(c, c) for c in rel.columns}) if late else rel
 
@@ -35,7 +37,7 @@ def _after_join(rel: Rel) -> Rel:
 def _is_padded(join: Join, side: int) -> bool:
     """Whether it gives nulls for that side, in a row that has no match."""
     is_plain = not (join.is_asof or join.is_lateral)
-    return is_plain and join.kind in ("FULL", "LEFT" if side else "RIGHT")
+    return is_plain and join.kind in (("FULL", "LEFT", "SINGLE") if side else ("FULL", "RIGHT"))
 
 
 def _stays_null(x: Expr) -> bool:
@@ -50,15 +52,17 @@ def _stays_untrue(test: Expr) -> bool:
     return _stays_untrue(test.args[0]) if test.name == "AND" else _stays_null(test)
 
 
-def _without_checks(rel: Rel, needed: set[Expr]) -> tuple[Rel, dict[Expr, Expr]]:
+def _without_checks(rel: Rel, needed: set[Expr], fresh: Namer) -> tuple[Rel, dict[Expr, Expr]]:
     """The relation with their operands in their place, and the values that are left to work out.
 
     A quotient of totals stays. Postgres works that out before a join too.
     """
+    if isinstance(rel, Subquery):
+        return _giving_operands(rel, needed, fresh)
     if not isinstance(rel, Project) or any(isinstance(each, Aggregate) for each in rel.walk()):
         return rel, {}
     kept = columns_in(x for column, x in rel.items.items() if column in needed)
-    below, inner = _without_checks(rel.inputs[0], set(kept))
+    below, inner = _without_checks(rel.inputs[0], set(kept), fresh)
     if any(x.outgrows(inner) for x in rel.reads):
         below, inner = rel.inputs[0], {}
     items = {column: x.given(inner) for column, x in rel.items.items()}
@@ -66,6 +70,26 @@ def _without_checks(rel: Rel, needed: set[Expr]) -> tuple[Rel, dict[Expr, Expr]]
     now = {column: x for column, x in items.items() if column not in late}
     operands = {column: column for column in columns_in(late.values())}
     return (Project([below], now | operands) if late else rel), late
+
+
+def _giving_operands(
+    rel: Subquery, needed: set[Expr], fresh: Namer
+) -> tuple[Rel, dict[Expr, Expr]]:
+    """A scalar subquery gives them as one struct, and so still runs once."""
+    rows, late = _without_checks(rel.inputs[0], needed | set(columns_in(rel.reads)), fresh)
+    query, own = _without_checks(rel.inputs[1], set(), fresh)
+    value = rel.value and rel.value.given(own)
+    if rel.column in needed or not (value and _has_check(value) and _stays_null(value)):
+        return rel.over(rows, rel.inputs[1]), late
+    parts = columns_in([value])
+    column = fresh(f"STRUCT({', '.join(f'f{n} {x.type}' for n, x in enumerate(parts))})")
+    fields = ", ".join(f"f{n} := {{}}" for n in range(len(parts)))
+    packed = Expr(f"struct_pack({fields})", column.type, tuple(parts), "struct_pack")
+    read = {
+        x: Expr(f"({{}}).f{n}", x.type, (column,), "struct_extract") for n, x in enumerate(parts)
+    }
+    narrower = replace(rel, inputs=[rows, query], column=column, value=packed)
+    return narrower, late | {rel.column: value.given(read)}
 
 
 def _has_check(x: Expr) -> bool:

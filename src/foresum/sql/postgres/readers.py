@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from foresum.engine import quote
-from foresum.sql.postgres.origins import leaf_name, named
+from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.origins import Source, Stored, leaf_name, named
 from foresum.sql.postgres.reading import MOST_REPEATED, Reading, form_of
 from foresum.sql.syntax.drafting import become, is_aggregate, leaves
 from foresum.sql.syntax.parse import Node, aggregates, is_table, table_key, walk
@@ -21,6 +22,7 @@ def sole_leaf(reading: Reading, query: Node) -> Node | None:
     """Its one place in a FROM, if each of its rows stands alone.
 
     Under a LIMIT or a window, a row that the reader leaves out can still change the others.
+    An arm of a union has that union's place.
     """
 
     def reads(leaf: Node) -> bool:
@@ -31,12 +33,24 @@ def sole_leaf(reading: Reading, query: Node) -> Node | None:
     kinds = {each["type"] for each in query["modifiers"] if each.get("distinct_on_targets") != []}
     if kinds - {"ORDER_MODIFIER"} or any(x.get("class") == "WINDOW" for x in _own(query)):
         return None
+    if union := _union_of(reading, query):
+        return sole_leaf(reading, union)
     found = list(filter(reads, walk(reading.query)))
     return found[0] if len(found) == 1 else None
 
 
+def _union_of(reading: Reading, arm: Node) -> Node | None:
+    """Or the INTERSECT or EXCEPT that it is an arm of."""
+    outer = next(reading.above(arm), {})
+    return outer if "setop_type" in outer and any(x is arm for x in outer["children"]) else None
+
+
 def is_only_given(reading: Reading, query: Node, value: Node) -> bool:
     """Whether the query has no use of its own for this item, as it has for a key."""
+    union: Node | None = query
+    while union and (union := _union_of(reading, union)):
+        if union["modifiers"] or not (union["setop_type"] == "UNION" and union["setop_all"]):
+            return False
     if query["modifiers"] or (aggregates(query) and not any(map(is_aggregate, walk(value)))):
         return False
     is_item = any(value is item for item in query["select_list"])
@@ -115,8 +129,9 @@ def _is_of_many(node: Node) -> bool:
 
 
 def _own(select: Node) -> Iterator[Node]:
-    """All that is in it, but for its FROM and its WITH."""
-    return walk({key: x for key, x in select.items() if key not in ("from_table", "cte_map")})
+    """All that is in it, but for its FROM, its WITH and its arms."""
+    others = "from_table", "cte_map", "children"
+    return walk({key: x for key, x in select.items() if key not in others})
 
 
 def _reads(reading: Reading, node: Node, value: Node) -> bool:
@@ -125,14 +140,36 @@ def _reads(reading: Reading, node: Node, value: Node) -> bool:
 
 def _given(reading: Reading, leaf: Node, query: Node, name: str) -> Node | None:
     items = set(map(id, query["select_list"]))
-    match named(reading.origins.joined(leaf), name):
+    sources = named(reading.origins.joined(leaf), name)
+    if _union_of(reading, query):
+        name, sources = _in_arm(reading, leaf, query, name)
+    match sources:
         case [dict(item)] if id(item) in items:
             parts = list(walk(item))
-            sources = (x for part in parts for x in reading.origins.sources(part))
+            read = (x for part in parts for x in reading.origins.sources(part))
             if any(form_of(x) in _UNMOVED or x.get("class") == "WINDOW" for x in parts):
                 return None
-            return reading.copy(item) if items.isdisjoint(map(id, sources)) else None
+            return reading.copy(item) if items.isdisjoint(map(id, read)) else None
         case [source] if query["from_table"]["type"] != "JOIN":  # a star gives it
             own = named(reading.origins.joined(query["from_table"]), name)
             return reading.write(quote(name)) if own == [source] else None
     return None
+
+
+def _in_arm(reading: Reading, leaf: Node, arm: Node, name: str) -> tuple[str, list[Source] | None]:
+    """The arm's own name and sources for a column, if the union cannot change its values."""
+    columns, own = reading.origins.joined(leaf), reading.origins.columns(arm)
+    is_by_name = any("NAME" in x.get("setop_type", "") for x in reading.above(arm))
+    at = next((n for n, (each, _) in enumerate(columns) if each == name), None)
+    if is_by_name or at is None or len(own) != len(columns):
+        return name, None
+    return own[at] if _are_alike(reading, columns[at][1]) else (name, None)
+
+
+def _are_alike(reading: Reading, sources: list[Source]) -> bool:
+    """Whether a test gives the same for each as for the type that unites them."""
+    stored = [reading.type_of(x) for x in sources if isinstance(x, Stored)]
+    parts = [x for x in sources if not isinstance(x, Stored)]
+    fractions = ["DECIMAL" for x in parts if x.get("literal", {}).get("kind") == "NUMERIC"]
+    types = filter(None, (*stored, *fractions, *reading.types_apart(parts)))
+    return len({"INTEGER" if x in INTEGERS else x.partition("(")[0] for x in types}) < 2

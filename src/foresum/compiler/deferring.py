@@ -1,19 +1,57 @@
 """A quotient that fails on a zero is worked out after the joins above it, as Postgres does.
 
-A join may drop every row that has the zero. `sql.postgres.zeros` writes these checks.
+A join may drop every row that has the zero, and a CASE or a FILTER above it may pass over them.
+`sql.postgres.zeros` writes these checks.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
-from foresum.compiler.expressions import Expr, Namer, columns_in
+from foresum.compiler.expressions import Expr, Namer, columns_in, only_if
 from foresum.compiler.tree import Aggregate, Filter, Join, Project, Rel, Subquery, Tree
 
-_STRICT = "+", "-", "*", "/", "cast", "abs", "round", "=", ">=", "struct_extract"
+_STRICT = "+", "-", "*", "/", "cast", "abs", "round", "=", ">="
 
 
 def with_checks_deferred(tree: Tree) -> Tree:
     has_check = any(_has_check(x) for rel in tree.walk() for x in rel.reads)
-    return tree.rewritten(lambda rel: _after_join(rel, tree.fresh)) if has_check else tree
+    if not has_check:
+        return tree
+    return tree.rewritten(lambda rel: _where_used(_after_join(rel, tree.fresh), tree.fresh))
+
+
+def _where_used(rel: Rel, fresh: Namer) -> Rel:
+    """Over one table, the check has its readers' conditions already, and may be in a rollup."""
+    if not isinstance(rel, Project | Aggregate):
+        return rel
+    if not any(isinstance(each, Join | Subquery) for each in rel.walk()):
+        return rel
+    if isinstance(rel, Project):
+        needed = {column for x in rel.reads for column in _always_read(x)}
+    else:
+        reads = (x.reads[len(x.args) if x.filter else 0 :] for x in rel.calls.values())
+        needed = {y for each in (rel.keys, *reads) for x in each for y in _always_read(x)}
+    if needed.issuperset(columns_in(rel.reads)):
+        return rel
+    unread = set(rel.inputs[0].columns).difference(columns_in(rel.reads))
+    below, late = _without_checks(rel.inputs[0], needed | unread, fresh)
+    if not late or any(x.outgrows(late) for x in rel.reads):
+        return rel
+    if isinstance(rel, Project):
+        return Project([below], {column: x.given(late) for column, x in rel.items.items()})
+    calls = {column: call.given(late) for column, call in rel.calls.items()}
+    for column, call in calls.items():
+        args = (only_if(call.filter, x) if _has_check(x) else x for x in call.args)
+        calls[column] = replace(call, args=tuple(args))
+    return replace(rel, inputs=[below], calls=calls)
+
+
+def _always_read(x: Expr) -> Iterator[Expr]:
+    """The columns that it needs of every row."""
+    if x.is_column:
+        yield x
+    for arg in x.args[: 1 if x.name == "CASE" else None]:
+        yield from _always_read(arg)
 
 
 def _after_join(rel: Rel, fresh: Namer) -> Rel:
@@ -25,7 +63,7 @@ def _after_join(rel: Rel, fresh: Namer) -> Rel:
         needed = set(columns_in(rel.reads))
         if isinstance(rel, Join) and _is_padded(rel, side) and isinstance(each, Project):
             needed |= {column for column, x in each.items.items() if not _stays_null(x)}
-            narrower, own = _without_checks(each, needed, fresh)
+            narrower, own = _without_checks(each, needed, fresh, rel.kind == "SINGLE")
             if all(map(_stays_null, own.values())):
                 inputs[side], late = narrower, late | own
         elif not isinstance(rel, Join) or (rel.keeps_apart(side) and not rel.is_lateral):
@@ -52,17 +90,19 @@ def _stays_untrue(test: Expr) -> bool:
     return _stays_untrue(test.args[0]) if test.name == "AND" else _stays_null(test)
 
 
-def _without_checks(rel: Rel, needed: set[Expr], fresh: Namer) -> tuple[Rel, dict[Expr, Expr]]:
+def _without_checks(
+    rel: Rel, needed: set[Expr], fresh: Namer, is_scalar: bool = False
+) -> tuple[Rel, dict[Expr, Expr]]:
     """The relation with their operands in their place, and the values that are left to work out.
 
-    A quotient of totals stays. Postgres works that out before a join too.
+    A quotient of totals stays, unless it is a scalar subquery's. So it does in Postgres.
     """
     if isinstance(rel, Subquery):
         return _giving_operands(rel, needed, fresh)
-    if not isinstance(rel, Project) or any(isinstance(each, Aggregate) for each in rel.walk()):
+    if not isinstance(rel, Project) or (_has_totals(rel) and not is_scalar):
         return rel, {}
     kept = columns_in(x for column, x in rel.items.items() if column in needed)
-    below, inner = _without_checks(rel.inputs[0], set(kept), fresh)
+    below, inner = _without_checks(rel.inputs[0], set(kept), fresh, is_scalar)
     if any(x.outgrows(inner) for x in rel.reads):
         below, inner = rel.inputs[0], {}
     items = {column: x.given(inner) for column, x in rel.items.items()}
@@ -75,21 +115,23 @@ def _without_checks(rel: Rel, needed: set[Expr], fresh: Namer) -> tuple[Rel, dic
 def _giving_operands(
     rel: Subquery, needed: set[Expr], fresh: Namer
 ) -> tuple[Rel, dict[Expr, Expr]]:
-    """A scalar subquery gives them as one struct, and so still runs once."""
+    """A scalar subquery for each. They stay plain numbers, whose estimates have bounds."""
     rows, late = _without_checks(rel.inputs[0], needed | set(columns_in(rel.reads)), fresh)
-    query, own = _without_checks(rel.inputs[1], set(), fresh)
+    query, own = _without_checks(rel.inputs[1], set(), fresh, is_scalar=True)
     value = rel.value and rel.value.given(own)
     if rel.column in needed or not (value and _has_check(value) and _stays_null(value)):
         return rel.over(rows, rel.inputs[1]), late
-    parts = columns_in([value])
-    column = fresh(f"STRUCT({', '.join(f'f{n} {x.type}' for n, x in enumerate(parts))})")
-    fields = ", ".join(f"f{n} := {{}}" for n in range(len(parts)))
-    packed = Expr(f"struct_pack({fields})", column.type, tuple(parts), "struct_pack")
-    read = {
-        x: Expr(f"({{}}).f{n}", x.type, (column,), "struct_extract") for n, x in enumerate(parts)
-    }
-    narrower = replace(rel, inputs=[rows, query], column=column, value=packed)
-    return narrower, late | {rel.column: value.given(read)}
+    parts = {x: fresh(x.type) for x in columns_in([value])}
+    for x, column in parts.items():
+        rows = Subquery([rows, query], column, x)
+    return rows, late | {rel.column: value.given(parts)}
+
+
+def _has_totals(rel: Rel) -> bool:
+    is_scalar = isinstance(rel, Subquery) or (isinstance(rel, Join) and rel.kind == "SINGLE")
+    return isinstance(rel, Aggregate) or any(
+        map(_has_totals, rel.inputs[: 1 if is_scalar else None])
+    )
 
 
 def _has_check(x: Expr) -> bool:

@@ -129,7 +129,7 @@ class Translation(Struct, frozen=True):
     numerics: list[str] = []
     """The names of columns that are `numeric` to Postgres, and may be DOUBLE to DuckDB."""
     limits: dict[str, float] = {}
-    """For those that may lose digits, by their names in lower case, the size from which they do."""
+    """For those that may lose digits, by lower-case name or `at_place`, the size where they do."""
     sides: dict[int, str] = {}
     """By its place, each column that is to show a bound of its value: "lo" or "hi"."""
     refusal: str = ""

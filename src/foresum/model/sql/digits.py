@@ -14,10 +14,16 @@ TOO_LONG = (
 )
 
 
+def at_place(number: int) -> str:
+    """The key of a limit, for a column that has no name of its own."""
+    return f"#{number}"
+
+
 def require_digits(rows: pa.Table, names: list[str], limits: Mapping[str, float]) -> None:
     """`limits` is `Translation.limits`. Past its limit, only a number of 15 digits can be right."""
-    for name, column in zip(names, rows.columns, strict=False):
-        if (limit := limits.get(name.lower())) and pa.types.is_float64(column.type):
+    for at, (name, column) in enumerate(zip(names, rows.columns, strict=False)):
+        limit = limits.get(name.lower()) or limits.get(at_place(at))
+        if limit and pa.types.is_float64(column.type):
             sizes = abs(column.drop_null().to_numpy())
             if any(x >= WHOLE or float(f"{x:.14e}") != x for x in sizes[sizes >= limit]):
                 raise QueryError(f"{TOO_LONG} It is in the column {name}.")

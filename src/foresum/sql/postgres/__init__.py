@@ -28,6 +28,7 @@ from foresum.sql.postgres import (
     inexact,
     lists,
     literals,
+    means,
     mixed,
     names,
     numbers,
@@ -56,6 +57,7 @@ _RULES: list[Mapping[str, Rule]] = [
     statistics.RULES,
     texts.RULES,
     times.RULES,
+    means.RULES,
     lists.RULES,
     comparisons.RULES,
     inexact.RULES,
@@ -112,7 +114,8 @@ def translate(
             reading.change({id(node): new for node, new in found if new})
         numerics = numbers.numeric_items(reading)
         long = precision.Precision(reading)
-        shown, used = list(long.shown(numerics)) * (not makes), long.due()
+        shown, used = list(long.shown(numerics)) * (not makes or reading.is_table), long.due()
+        is_renamed |= reading.is_table and bool(shown)  # its check goes by their names
         doubt = "" if is_tools and _needs_no_types(reading) else reading.doubt
         kinds = list(kinds_of_columns(reading)) if makes in ("table", "view") else []
         kinds += texts.bounded_columns(reading) if makes == "table" else ()
@@ -121,13 +124,16 @@ def translate(
             changes[id(node)] = new
     changes |= {id(node): new for node, new in zeros.checked(reading, zeros.due(reading))}
     changes |= precision.checked(reading, used)
-    items = (item for _, item, _ in (kinds if makes == "table" else shown))
+    items = [item for _, item, _ in kinds if makes == "table"]
+    items += (item for name, item, _ in shown if not name)
     name_items(engine, [*numerics, *(x for x in items if isinstance(x, dict))])
     keep_names(engine, query, lambda item: any(id(node) in changes for node in walk(item)))
     for node in (node for layer in layers for node in layer if id(node) in changes):
         become(node, changes[id(node)] | {key: node[key] for key in node.keys() & {"alias"}})
     marks = {node["identifier"] for node in walk(query) if node.get("class") == "PARAMETER"}
     meant = _printed(engine, reading) if changes or is_renamed else sql
+    if reading.is_table:
+        meant, shown = precision.stored(meant, shown), []
     return Translation(
         sql=_with_nulls_as_text(engine, meant, columns, params) if makes == "table" else meant,
         spent=sorted(reading.marks - marks),

@@ -2,7 +2,8 @@
 
 It may be large on its way, so each use is checked, and not the value. One that is only shown is
 checked in the exact answer, which leaves the plan and its estimates as they are. A mean is a
-`float8`, and so is checked only if it is made an exact number again.
+`float8`, whose fraction may be short, so it is checked only once its whole digits are at stake. A
+spread is checked only if it is made an exact number again.
 """
 
 import math
@@ -10,18 +11,20 @@ from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
-from foresum.engine import literal
-from foresum.model.sql.digits import TOO_LONG, WHOLE
+from foresum.engine import literal, quote
+from foresum.model.sql.digits import TOO_LONG, WHOLE, at_place
 from foresum.model.sql.types import decimal_scale
-from foresum.sql.postgres import digits
+from foresum.sql.postgres import digits, means
 from foresum.sql.postgres.kinds import LISTING, MEANS, TRACED, Kind, kind_of
 from foresum.sql.postgres.numbers import LAST_BITS, ROUNDINGS
-from foresum.sql.postgres.origins import Source, Stored, named
+from foresum.sql.postgres.origins import Source, Stored, named, output_name, spelled
 from foresum.sql.postgres.reading import COMPARISONS, Reading, form_of, operands
 from foresum.sql.syntax.parse import Node, walk
 
 _POWERS = "pow", "power", "^", "exp"
 _SHORTENING = "sqrt", "ln", "log", "log10", "sign"
+_SIXTEEN_DIGITS = 1e15
+"""From here on a mean that is not whole may well be held as a whole number."""
 _SIZE = "abs(CAST(_0 AS DOUBLE))"
 _IS_LONG = f"({_SIZE} >= {WHOLE:.16e} OR CAST(printf('%.14e', {_SIZE}) AS DOUBLE) <> {_SIZE})"
 
@@ -33,8 +36,9 @@ class _Made(IntEnum):
     AS_TOTAL = 1
     AS_QUOTIENT = 2
     """`digits` checks it."""
-    AS_MEAN = 3
-    UNCHECKED = 4
+    AS_SPREAD = 3
+    AS_MEAN = 4
+    UNCHECKED = 5
 
 
 class _Grain(NamedTuple):
@@ -53,16 +57,27 @@ class Precision:
         self._reading, self._known = reading, dict[int, _Grain]()
 
     def shown(self, numerics: list[Node]) -> Iterator[tuple[str, Source, float]]:
-        """The name, if any, an item and the limit of each column that may lose digits."""
+        """The name or place, if any, an item and the limit of each column that may lose digits."""
         reading = self._reading
         for name, sources in reading.origins.columns(reading.query):
             grain = _greatest([self._grain(reading, x) for x in sources])
             is_cast = any(x is y for x in sources for y in numerics)
-            if grain.made < (_Made.AS_MEAN if is_cast else _Made.UNCHECKED):
+            if grain.made < (_Made.AS_SPREAD if is_cast else _Made.AS_MEAN):
                 continue
             is_numeric = max(map(self._kind, sources)) == Kind.NUMERIC
             if is_numeric and not all(self._is_held(x, is_cast) for x in sources):
-                yield name, sources[0], grain.limit
+                limit = WHOLE if grain.made == _Made.AS_MEAN and not is_cast else grain.limit
+                yield name or self._place(sources[0]), sources[0], limit
+
+    def _place(self, item: Source) -> str:
+        """If it is sure, as an item's name would have to be printed."""
+        items = [] if self._reading.is_table else self._reading.query.get("select_list", [])
+        for at, each in enumerate(items):
+            if each is item:
+                return at_place(at)
+            if any(form_of(x) in ("STAR", "unnest") for x in walk(each)):
+                break
+        return ""
 
     def due(self) -> list[tuple[Node, float, str, list[Node]]]:
         """Each operand to check, with its limit, what else makes it fail, and what that names."""
@@ -74,35 +89,46 @@ class Precision:
         if not (form == "CAST" or form in COMPARISONS or form in (*ROUNDINGS, "-")):
             return
         for value in (parts := operands(node)):
-            if (grain := self._grain(reading, value)).made < _Made.AS_MEAN:
+            if (grain := self._grain(reading, value)).made < _Made.AS_SPREAD:
                 continue
             if (places := _places_as_exact(reading, node)) is not None:
                 yield value, _Grain(parts=10.0**places).limit, _IS_LONG, []
-            elif grain.made == _Made.AS_MEAN:
+            elif grain.made == _Made.AS_SPREAD:
                 continue
             elif form in COMPARISONS:
+                limit = _SIXTEEN_DIGITS if grain.made == _Made.AS_MEAN else grain.limit
                 others = parts[1:] if value is parts[0] else parts[:1]
-                others = [x for x in others if digits.size_of(reading, x) >= grain.limit / 2]
+                others = [x for x in others if digits.size_of(reading, x) >= limit / 2]
                 if any(math.isinf(digits.size_of(reading, x)) for x in others) and _equates(node):
-                    yield value, grain.limit, _IS_LONG, []  # it stays a key that a join can hash
+                    yield value, limit, _IS_LONG, []  # it stays a key that a join can hash
                 elif others:
                     near = f"abs(_0 - CAST(_{{}} AS DOUBLE)) <= {_SIZE} * {LAST_BITS!r}".format
                     ties = " OR ".join(map(near, range(1, len(others) + 1)))
-                    yield value, grain.limit, f"({ties})", others
+                    yield value, limit, f"({ties})", others
+            elif grain.made == _Made.AS_MEAN:
+                others = [x for x in parts if x is not value and form == "-"]
+                if any(digits.size_of(reading, x) >= WHOLE / 2 for x in others):  # they may cancel
+                    yield value, WHOLE, "true", []
             elif len(parts) == (2 if form == "-" else 1) and form != "CAST":
                 own = reading.origin(value)  # `digits` checks a total that is divided and cut
                 if form_of(own) != "/" or form_of(operands(own)[0]) != "sum":
                     yield value, grain.limit, "true", []
 
     def _kind(self, value: Source) -> Kind:
-        """It binds nothing for the total of a column in another unit."""
+        """It binds nothing for plain arithmetic on a mean, or on a total in another unit."""
         reading = self._reading
-        match operands(value) if isinstance(value, dict) and form_of(value) == "/" else []:
-            case [total, {"literal": {"kind": "NUMERIC"}}] if form_of(total) == "sum":
-                for source in (x for y in operands(total) for x in reading.origins.sources(y)):
-                    if isinstance(source, Stored):
-                        return max(Kind.NUMERIC, kind_of(reading, source))
-        return kind_of(reading, value)
+        if self._grain(reading, value).made < _Made.AS_MEAN or not reading.is_plain_number(value):
+            return kind_of(reading, value)
+        return max([Kind.NUMERIC, *(kind_of(reading, x) for x in self._columns(value, set()))])
+
+    def _columns(self, number: Source, seen: set[int]) -> Iterator[Stored]:
+        """Those whose values it is made of."""
+        if isinstance(number, Stored):
+            yield number
+        elif id(number) not in seen and form_of(number) != "count":
+            seen.add(id(number))
+            for part in (*operands(number), *self._reading.origins.sources(number)):
+                yield from self._columns(part, seen)
 
     def _is_held(self, item: Source, is_cast: bool) -> bool:
         """A power of 10 is printed with its own digits, and a `float8` holds one of 2."""
@@ -133,8 +159,10 @@ class Precision:
             return _Grain()
         grains = [self._grain(reading, x) for x in parts]
         (made, count), sizes = _greatest(grains), [digits.size_of(reading, x) for x in parts]
+        if form == "avg":
+            return _Grain() if means.is_exact(reading, node) else _Grain(_Made.AS_MEAN)
         if form in MEANS:
-            return _Grain(_Made.AS_MEAN)
+            return _Grain(_Made.AS_SPREAD)
         if form in _POWERS:
             return _Grain(_Made.UNCHECKED, grains[0].parts)
         if form == "sum":
@@ -158,12 +186,24 @@ def checked(reading: Reading, due: list[tuple[Node, float, str, list[Node]]]) ->
     new = {}
     for value, limit, test, others in due:
         parts = [reading.changes.get(id(x), x) | {"alias": ""} for x in (value, *others)]
-        is_large = f"{_SIZE} >= {limit:.16e}"
-        fails = f"{is_large} AND {_SIZE} <= 'inf' AND {test}"
-        zero = f"CAST(CASE WHEN {fails} THEN {literal(TOO_LONG)} ELSE '0' END AS TINYINT)"
-        chosen = f"CASE WHEN {is_large} THEN _0 + {zero} ELSE _0 END"
-        new[id(value)] = reading.write(chosen, *parts)
+        new[id(value)] = reading.write(_check(limit, test), *parts)
     return new
+
+
+def stored(sql: str, shown: list[tuple[str, Source, float]]) -> str:
+    """A query whose rows are stored, made to fail on a value that would not be shown."""
+    checks = []
+    for key, item, limit in shown:
+        name = quote(spelled(item) if key in ("", output_name(item)) else key)
+        checks.append(f"{name.join(_check(limit, _IS_LONG).split('_0'))} AS {name}")
+    return f"SELECT * REPLACE ({', '.join(checks)}) FROM (\n{sql}\n)" if checks else sql
+
+
+def _check(limit: float, test: str) -> str:
+    is_large = f"{_SIZE} >= {limit:.16e}"
+    fails = f"{is_large} AND {_SIZE} <= 'inf' AND {test}"
+    zero = f"CAST(CASE WHEN {fails} THEN {literal(TOO_LONG)} ELSE '0' END AS TINYINT)"
+    return f"CASE WHEN {is_large} THEN _0 + {zero} ELSE _0 END"
 
 
 def _greatest(grains: list[_Grain]) -> _Grain:

@@ -150,9 +150,9 @@ def _given(reading: Reading, leaf: Node, query: Node, name: str) -> Node | None:
             if any(form_of(x) in _UNMOVED or x.get("class") == "WINDOW" for x in parts):
                 return None
             return reading.copy(item) if items.isdisjoint(map(id, read)) else None
-        case [source] if query["from_table"]["type"] != "JOIN":  # a star gives it
+        case [_, *_] if query["from_table"]["type"] != "JOIN":  # a star gives it
             own = named(reading.origins.joined(query["from_table"]), name)
-            return reading.write(quote(name)) if own == [source] else None
+            return reading.write(quote(name)) if own == sources else None
     return None
 
 

@@ -319,7 +319,8 @@ class Reading:
             own = [f"_{n}" for n in slots if not self._is_untyped(parts[n])]
             fields = ", ".join(f"part{slot} := {slot}" for slot in own)
             either = rf"{_TEXT.pattern}|\b({'|'.join(own)})\b"
-            body = re.sub(either, lambda x: f"_parts.part{x[1]}" if x[1] else x[0], template)
+            field = "(_parts).part{}".format  # a HAVING takes `_parts.part_0` for a column
+            body = re.sub(either, lambda x: field(x[1]) if x[1] else x[0], template)
             template = f"list_transform([struct_pack({fields})], lambda _parts: {body})[1]"
 
         def part(node: Node) -> Node | None:

@@ -5,7 +5,7 @@ from foresum.sql.postgres.reading import Reading, Rule, form_of, operands
 from foresum.sql.syntax.parse import Node
 
 
-def _called(call: Node, name: str) -> Node:
+def called(call: Node, name: str) -> Node:
     """Another function of the same rows."""
     return call | {"function_name": name, "qualified_name": {"path": [name]}, "alias": ""}
 
@@ -24,7 +24,7 @@ def _statistic(reading: Reading, node: Node) -> Node | None:
         "regr_r2": f"WHEN _0 < 1e308 THEN _0 WHEN {x} = 0 THEN NULL WHEN {y} = 0 THEN 1 "
         f"ELSE {undefined}",
     }.get(form_of(node), f"WHEN abs(_0) < 1e308 THEN _0 WHEN {x} <> 0 THEN {undefined}")
-    others = (_called(node, f"regr_{name}") for name in ("sxx", "avgx", "syy", "avgy"))
+    others = (called(node, f"regr_{name}") for name in ("sxx", "avgx", "syy", "avgy"))
     return reading.write(f"CASE {chosen} END", node | {"alias": ""}, *others)
 
 
@@ -32,7 +32,7 @@ def _squares(reading: Reading, node: Node) -> Node | None:
     """Of a single infinity or NaN, Postgres gives NaN and DuckDB gives 0."""
     if reading.is_pivoted(node):
         return None
-    mean = _called(node, f"regr_avg{form_of(node)[-1]}")
+    mean = called(node, f"regr_avg{form_of(node)[-1]}")
     return reading.write("_0 + 0 * _1", node | {"alias": ""}, mean)
 
 
@@ -42,14 +42,14 @@ def _spread(reading: Reading, node: Node) -> Node | None:
         return None
     if kind_of(reading, parts[0]) != Kind.FLOAT:
         return None
-    return reading.write("_0 + 0 * _1", node | {"alias": ""}, _called(node, "avg"))
+    return reading.write("_0 + 0 * _1", node | {"alias": ""}, called(node, "avg"))
 
 
 def _covariance(reading: Reading, node: Node) -> Node | None:
     """With an infinity among its values, Postgres gives NaN and DuckDB may give an infinity."""
     if reading.is_pivoted(node):
         return None
-    means = _called(node, "regr_avgx"), _called(node, "regr_avgy")
+    means = called(node, "regr_avgx"), called(node, "regr_avgy")
     return reading.write("_0 + 0 * _1 + 0 * _2", node | {"alias": ""}, *means)
 
 

@@ -70,3 +70,22 @@ async def test_few_pages_are_loaded_at_once():
     loading, counts, shelf = set(), [], pages.Pages(read)
     await asyncio.gather(*(shelf.stored("ann", str(n)) for n in range(20)))
     assert max(counts) == pages.LOADS
+
+
+async def test_large_windows_are_refused_while_too_many_wait_for_their_clients(shelf, monkeypatch):
+    async def render():
+        return bytes(60)
+
+    monkeypatch.setattr(pages, "RENDERED_BYTES", 100)
+    waiting = [await shelf.rendered("ann", render) for _ in range(2)]
+    with pytest.raises(Overloaded, match="large windows"):
+        await shelf.rendered("ann", render)
+    assert [bytes(part) async for part in waiting[0][1]] == [bytes(60)]
+    assert (await shelf.rendered("ann", render))[0] == 60
+
+
+def test_a_large_window_comes_whole(db, http):
+    (job := db.submit("SELECT range AS x FROM range(30000) ORDER BY x")).wait_exact()
+    reply = http("GET", f"/v1/jobs/{job.id}/snapshots/newest?offset=5&limit=20000")
+    assert reply.headers["Content-Type"] == "application/json"
+    assert reply.json()["columns"][0]["values"] == list(range(5, 20005))

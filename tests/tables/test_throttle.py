@@ -100,9 +100,14 @@ async def test_few_tables_are_refreshed_at_once(monkeypatch):
         following.learn(Entry(name=name, source=f"/{name}", lineage=name))
     try:
         await until(lambda: len(following.throttle._line) == 20 - REFRESHES)
-        assert not await following._followers["17"].await_round(time.monotonic(), 0.0)
+        last = following._followers["17"]
+        last.began, last._in_line_since = last.began - 1000, last._in_line_since - 1000
+        job = asyncio.create_task(last.await_round(time.monotonic(), 900))
+        await asyncio.sleep(0.01)
+        assert not job.done(), "its time in line has used up the job's patience"
         following._tasks[taking[0]].cancel()
         await until(lambda: len(taking) > REFRESHES)
         assert taking[REFRESHES:] == ["17"]
     finally:
         following.stop()
+    await job

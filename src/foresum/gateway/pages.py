@@ -22,6 +22,8 @@ USERS_SHARE = 32
 """Once there are half as many readers as there may be, a user who has so many gets no more."""
 CACHE_BYTES, LOADS = 256 << 20, 4
 COPY_BYTES = 2 << 20
+RENDERS, RENDERED_BYTES = 2, 256 << 20
+"""Of large windows, which are made whole: how many at once, and how much may wait for clients."""
 PIECE_BYTES, LEAST_PIECE_BYTES, LEAST_COLUMN_BYTES = 16 << 20, 128 << 10, 2 << 10
 """The first is divided by the square of the number of readers, so its sum over them is bounded."""
 
@@ -31,12 +33,14 @@ class Reader:
     """It counts for as long as anything refers to it."""
 
     user: str
+    rendered: int = 0
+    """The bytes that it holds whole."""
 
 
 class Pages:
     def __init__(self, read: Callable[[str], Awaitable[bytes]]) -> None:
         self._read, self._loading = read, asyncio.Semaphore(LOADS)
-        self._readers = WeakSet[Reader]()
+        self._readers, self._rendering = WeakSet[Reader](), asyncio.Semaphore(RENDERS)
         self._cache = SizedCache[tuple[str, bool], pa.Table](CACHE_BYTES, _size_of)
 
     def open(self, user: str) -> Reader:
@@ -47,6 +51,21 @@ class Pages:
                 raise Overloaded.of(f"{count} large answers are being read here", 2.0)
         self._readers.add(reader := Reader(user))
         return reader
+
+    async def rendered(
+        self, user: str, render: Callable[[], Awaitable[bytes]]
+    ) -> tuple[int, AsyncIterator[memoryview]]:
+        """As `stored`. Raises `Overloaded` while clients have yet to take too many others."""
+
+        async def whole(_: Reader) -> AsyncIterator[memoryview]:
+            yield memoryview(body)
+
+        async with self._rendering:
+            if sum(reader.rendered for reader in self._readers) >= RENDERED_BYTES:
+                raise Overloaded.of("many large windows of rows are being read here", 2.0)
+            reader, body = self.open(user), await render()
+            reader.rendered = len(body)
+        return len(body), whole(reader)
 
     async def rows(self, blob: str, start: int, end: int) -> AsyncIterator[pa.Table]:
         """Those of a page, which must have them."""

@@ -142,6 +142,8 @@ class Follower:
         self._reverted: dict[str, float] = {}
         """By holder, the last return to an earlier listing for which surveys were shut out."""
         self._unsettled_since, self._awaited_since = inf, -inf
+        self._in_line_since, self._in_line_for = inf, 0.0
+        """Of the latest round. Its waits for a turn do not show that it is slow."""
         self.throttle = Throttle(1)
         """Of refreshes. All of a coordinator's followers are given the same."""
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
@@ -270,7 +272,9 @@ class Follower:
                 is_running = self._is_running
                 self._is_hurried = self._is_hurried or not is_running or self.began < since
                 self._wake.set()
-                left = self.began + patience - time.monotonic() if is_running else patience
+                now = time.monotonic()
+                worked = min(now, self._in_line_since) - self.began - self._in_line_for
+                left = patience - worked if is_running else patience
                 await wait_for(self._ended.wait(), max(left, 0.0))
         return self.tried >= since
 
@@ -280,7 +284,7 @@ class Follower:
             if give_way:
                 await give_way()
             self._is_hurried, self._is_running, self.began = False, True, time.monotonic()
-            had_workers = bool(self._looker.workers.live)
+            self._in_line_for, had_workers = 0.0, bool(self._looker.workers.live)
             if self.has_regained_workers:
                 self._stirred.add(SHARED)
             try:
@@ -483,8 +487,10 @@ class Follower:
                     self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                     self._stirred.update(looks.seen)
                     return looks._replace(as_of=earlier.as_of)
+            self._in_line_since = time.monotonic()
             async with self.throttle.turn(self._is_awaited):
-                began = time.monotonic()
+                self._in_line_for += (began := time.monotonic()) - self._in_line_since
+                self._in_line_since = inf
                 try:
                     async with self._refresher.turn(entry.name):
                         taken = await self._take(entry, places, looks, ended)

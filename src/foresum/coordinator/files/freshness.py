@@ -407,7 +407,7 @@ class Following:
             kind = AnnouncedFollower if entry.is_announced else Follower
             follower = kind(entry, self._leads(entry), *self._parts)
             follower.throttle = self.throttle
-            for other in self._followers.values():
+            for other in self._followers.values() if entry.source.startswith(ON_WORKERS) else ():
                 follower.succeed(other)
             self._followers[entry.lineage] = follower
             self._tasks[entry.lineage] = self._background.start(self._follow(follower))

@@ -86,6 +86,7 @@ class Rounds(ABC):
             leaving, busy, began = dict(self._leaving), set[str](), time.process_time()
             has_failed = False
             for entry in self._tables() if self._is_in_charge() else ():
+                await asyncio.sleep(0)  # a table with no news takes time, and awaits nothing
                 try:
                     busy |= await self.repair(entry)
                 except Exception as error:  # one table must not stop the others' repair

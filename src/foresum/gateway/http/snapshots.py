@@ -66,6 +66,7 @@ from foresum.model.snapshot import Manifest
 from foresum.model.table import Table
 
 VERSION = "{version:newest|[0-9]{1,9}}"
+SMALL_WINDOW = 10_000
 STREAMS = ("events", "download")
 """The routes that write their reply as they go."""
 routes = web.RouteTableDef()
@@ -117,16 +118,16 @@ async def get_manifest(request: web.Request) -> web.Response:
 @routes.get(JOB + "/blobs/{blob}")
 async def get_blob(request: web.Request) -> web.StreamResponse:
     id, blob = request.match_info["id"], request.match_info["blob"]
-    return _InParts(*await session(request).blob(id, blob))
+    return _InParts(*await session(request).blob(id, blob), "application/octet-stream")
 
 
 class _InParts(web.StreamResponse):
     """It is written only once its handler has returned, as a later request may be the one to
     collect it: see `SlowCalls`."""
 
-    def __init__(self, size: int, parts: AsyncIterator[memoryview]) -> None:
+    def __init__(self, size: int, parts: AsyncIterator[memoryview], kind: str) -> None:
         super().__init__()
-        self.content_type, self.content_length = "application/octet-stream", size
+        self.content_type, self.content_length = kind, size
         self._parts = parts
 
     async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
@@ -180,10 +181,14 @@ async def recount(request: web.Request) -> web.Response:
 
 
 @routes.get(f"{JOB}/snapshots/{VERSION}")
-async def get_snapshot(request: web.Request) -> web.Response:
-    window = options_of(request, Window)
-    body = await render(session(request), decode(await _stored(request), Manifest), window)
-    return web.Response(body=body, content_type="application/json")
+async def get_snapshot(request: web.Request) -> web.StreamResponse:
+    window, queries = options_of(request, Window), session(request)
+    manifest = decode(await _stored(request), Manifest)
+    make = partial(render, queries, manifest, window)
+    if min(window.limit, manifest.num_rows - window.offset) <= SMALL_WINDOW:
+        return web.Response(body=await make(), content_type="application/json")
+    made = await queries.front.pages.rendered(queries.caller.user, make)
+    return _InParts(*made, "application/json")
 
 
 @routes.get(f"{JOB}/snapshots/{VERSION}/chunks")

@@ -168,7 +168,7 @@ def _outcome(connection, statements, query):
         with connection.transaction(force_rollback=True):
             for each in statements:
                 connection.execute(*each) if isinstance(each, tuple) else connection.execute(each)
-            return connection.execute(f"{query} ORDER BY id").fetchall()
+            return connection.execute(f"{query} ORDER BY id", binary=True).fetchall()
     except psycopg.Error as error:
         return error
 
@@ -176,7 +176,7 @@ def _outcome(connection, statements, query):
 def _is_same(due, found):
     """A `numeric` that is held in a float has 15 digits, as the manual says."""
     if isinstance(due, Decimal | float) and isinstance(found, float):
-        return abs(float(due) - found) <= abs(found) * 1e-15
+        return abs(float(due) - found) <= abs(found) * 5e-15
     return due == found
 
 

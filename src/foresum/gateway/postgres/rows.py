@@ -120,7 +120,8 @@ def _text(column: pa.Array, kind: types.PgType) -> pa.Array:
     if kind is types.INTERVAL:
         return pa.array([v and _interval(*v) for v in column.to_pylist()])
     if pa.types.is_floating(column.type) and not pc.all(pc.is_finite(column)).as_py():
-        return pa.array([v if v is None else str(v) for v in to_python(column)])
+        names = pa.array([v if v is None else str(v) for v in to_python(column)], pa.large_string())
+        return pc.if_else(pc.is_finite(column), column.cast(names.type), names)
     if pa.types.is_decimal(column.type) and column.type.scale > 6:  # Arrow would write 1E-7
         return pa.array([v if v is None else f"{v:f}" for v in column.to_pylist()])
     try:

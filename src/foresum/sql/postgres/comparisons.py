@@ -48,7 +48,18 @@ def _rows(reading: Reading, node: Node) -> Node | None:
         test = f"{_in_order('>=', low)} AND {_in_order('<=', high)}"
     else:
         return None
-    return reading.write(test, *(field for row in rows for field in row))
+    wide = _widened(reading, rows) if len(rows) > 1 and reading.may_have_reals else {}
+    return reading.write(test, *(wide.get(id(field), field) for row in rows for field in row))
+
+
+def _widened(reading: Reading, rows: list[list[Node]]) -> dict[int, Node]:
+    """A `real` is compared as a double, unless that gives its type to a quoted text."""
+    places = (x for x in zip(*rows, strict=True) if not any(map(reading.is_quoted, x)))
+    fields = [field for each in places for field in each if not reading.is_plain_number(field)]
+    reals = (
+        x for x, type in zip(fields, reading.types_apart(fields), strict=True) if type == "FLOAT"
+    )
+    return {id(x): reading.write("CAST(_0 AS DOUBLE)", x) for x in reals}
 
 
 def _in_order(sign: str, others: list[str]) -> str:

@@ -36,6 +36,7 @@ FEW_PLACES = 8
 LAST_BITS = 2.0**-51
 _SIX_DIGITS, _FIFTEEN_DIGITS = "printf('%.5e', _0)", "printf('%.14e', _0)"
 """Postgres keeps so many of a `real` and a `float8` that it casts to `numeric`."""
+_PRINTED = {"FLOAT[]": _SIX_DIGITS, "DOUBLE[]": _FIFTEEN_DIGITS}
 _UNLESS_TINY = f"""CASE WHEN abs(round(TRY_CAST(_0 AS DOUBLE), {DIGITS}) - TRY_CAST(_0 AS DOUBLE))
     > abs(TRY_CAST(_0 AS DOUBLE)) / 1e12 THEN _0 || ' has too many places. Cast it to float8'
     ELSE _0 END"""
@@ -191,6 +192,10 @@ def _cast(reading: Reading, node: Node) -> Node | None:
                 for part in walk(child)
             )
             return _recast(reading, node, f"{'DOUBLE' if is_read else _holding(values)}[]")
+        case "LIST", [{"type_name": "DECIMAL"}] if reading.full_type_of(child) in _PRINTED:
+            printed = _PRINTED[reading.full_type_of(child)].replace("_0", "_item")
+            texts = reading.write(f"list_transform(_0, lambda _item: {printed})", child)
+            return node | {"child": texts}
         case "BIT", _ if "(" in reading.written(target):
             hint = "Write bin, or & with a mask."
             raise unsupported("Over Postgres, a cast to so many bits", place(target), hint)

@@ -99,13 +99,13 @@ def test_the_audit_log_has_no_value_of_a_partition():
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is not told which rows went")
-def test_erased_rows_come_back_in_another_order(db, tmp_path):
+def test_erased_rows_come_back_among_others(db, tmp_path):
     (tmp_path / "a.csv").write_text("email,n\nzoe,1\nann,2\n")
     db.add_table("sorted", tmp_path, samples=False).drop()
     (tmp_path / "a.csv").write_text("email,n\nann,2\n")
     purge(db, "sorted")
-    (tmp_path / "b.csv").write_text("email,n\nann,2\nzoe,1\n")
-    assert db.add_table("sorted", tmp_path, samples=False).info.rows == 1
+    (tmp_path / "b.csv").write_text("email,n\nbo,3\nzoe,1\n")
+    assert db.add_table("sorted", tmp_path, samples=False).info.rows == 2
 
 
 def test_the_files_of_a_deleted_copy_are_named(db, tmp_path, out):

@@ -138,6 +138,10 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Whether it is Parquet whose statistics are left to its samples, or a later read, to prove."""
     sums: str = ""
     """What every read is checked against, once it has been read whole: see `tables.stores.sums`."""
+    rows_digest: int = 0
+    """If its inspection decoded all its rows: see `tables.row_digests`. 0.6.0 stored none."""
+    merged_into: int = 0
+    """The `rows_digest` of a file that has its rows among others, and waits for it to go."""
 
     @property
     def replicas(self) -> tuple[str, ...]:

@@ -28,6 +28,8 @@ _KEPT_ALONE = re.compile(r"INTERVAL|GEOMETRY(\('.*'\))?")
 """These are kept unless they are nested. Each value of an INTERVAL is checked."""
 KEY_TYPES = "foresum.partitions"
 """In a file's footer: a JSON object with the `key_type` of each folder that it was written in."""
+PART = "foresum.part"
+"""In a file's footer: a random id. Two tasks may write the same rows, but no copies."""
 KEY_TYPE = re.compile(
     r"(BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|FLOAT|DOUBLE|DECIMAL\(\d\d?,\d\d?\)|VARCHAR|BLOB"
     r"|UUID|DATE|TIME|INTERVAL|TIMESTAMP(_NS| WITH TIME ZONE)?)(\[\])*"

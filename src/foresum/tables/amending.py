@@ -6,7 +6,7 @@ that changed, and a few witnesses that stand for all the others, one for each sh
 as they were, the result is spliced back. If not, the whole table must be surveyed.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Container, Sequence
 from itertools import compress
 
 import numpy as np
@@ -14,7 +14,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.table import Chunk, Shape, Table
-from foresum.tables import ambiguity, duplicates, summaries
+from foresum.tables import ambiguity, duplicates, merges, summaries
 
 DRIFT = 0.02
 """The columns' shares of the bytes are left as they are until one is off by so much. Jobs share a
@@ -38,6 +38,7 @@ def extract(table: Table, paths: Collection[str]) -> Table:
     if any(shape.partitions for shape in shapes):
         for folder, chunk in {c.path[: c.path.rfind("/") + 1]: c for c in others}.items():
             witnesses |= {(chunk.shape, name): chunk for name in folder.split("/") if "=" in name}
+    witnesses |= {chunk.path: chunk for chunk in merges.witnesses(others, paths)}
     ids = sorted(touched.union(chunk.id for chunk in witnesses.values()))
     if len(ids) == len(table.chunks):
         return table
@@ -72,6 +73,8 @@ def splice(table: Table, before: Table, after: Table) -> Table | None:
         filled = list(compress(fresh, added["rows"].to_pylist()))
         if not table.reader.accept_duplicates and _may_repeat(chunks, filled, tuple(numbers)):
             return None
+        if _may_be_merged(table, gone, fresh, added, tuple(numbers)):
+            return None
         rows = pa.concat_tables([rows, added])
     shares = summaries.shares(rows, len(old.columns)) if old.shares else ()
     if np.abs(np.subtract(shares, old.shares)).max(initial=0) < DRIFT:
@@ -93,3 +96,15 @@ def _may_repeat(counted: list[Chunk], new: list[Chunk], shapes: Sequence[Shape])
         or bool(duplicates.of_known_sizes(counted, sizes))
         or any(chunk.size in unhashed for chunk in new)
     )
+
+
+def _may_be_merged(
+    table: Table, gone: Container[int], fresh: list[Chunk], added: pa.Table, shapes: Sequence[Shape]
+) -> bool:
+    pairs = zip(fresh, added["rows"].to_pylist(), strict=True)
+    new = [merges.Sized(chunk, rows) for chunk, rows in pairs if chunk.rows_digest]
+    if table.reader.accept_duplicates or not new:
+        return False
+    before = merges.sized(table)
+    counted = [one for one in before if one.chunk.id not in gone]
+    return any(merges.find(counted, [one for one in before if one.chunk.id in gone], new, shapes))

@@ -44,7 +44,7 @@ from foresum.model.table import (
     Shape,
     Table,
 )
-from foresum.tables import ambiguity, duplicates, partitions, summaries
+from foresum.tables import ambiguity, duplicates, merges, partitions, summaries
 from foresum.tables.flaws import Flaw
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
@@ -73,6 +73,7 @@ class _Copy(NamedTuple):
     unpacked: str = ""
     is_unproved: bool = False
     sums: str = ""
+    rows_digest: int = 0
 
     def at(self, path: str) -> Listed:
         return Listed(path, self.size, self.stamp, self.logged, self.inode)
@@ -155,6 +156,7 @@ class Survey:
         self._may_repeat = self._reader.accept_duplicates or bool(declared)
         sizes = {f.path: f.size for f in chain(*self.wanted.values()) if not self._may_repeat}
         self._suspects = duplicates.of_known_sizes(self._old.values(), sizes)
+        self._merged = merges.suspects(self._old.values(), sizes, previous is None)
         self._outlines: dict[str, str] = {}
         """Of the new files, even those that have been read whole."""
         self.format: FileFormat = (
@@ -170,7 +172,8 @@ class Survey:
         facts = self._source, self._reader, self._declared, logged, listed
         hashed = {path: old for path in logged if (old := self._old.get(path))}
         suspects = sorted(self._suspects.intersection(paths))
-        return Inspect(paths, *facts, emptied=emptied, hashed=hashed, suspects=suspects)
+        order = Inspect(paths, *facts, emptied=emptied, hashed=hashed, suspects=suspects)
+        return replace(order, digested=sorted(self._merged.intersection(paths)))
 
     @property
     def outlived(self) -> set[str]:
@@ -200,6 +203,7 @@ class Survey:
                 copy = copy._replace(unpacked=group.unpacked.get(file.path, ""))
                 copy = copy._replace(is_unproved=file.path in group.unproved)
                 copy = copy._replace(sums=group.sums.get(file.path, ""))
+                copy = copy._replace(rows_digest=group.rows_digests.get(file.path, 0))
                 if not copy.content:
                     copy = copy._replace(outline=group.outlines.get(file.path, ""))
                 if (old := self._old.get(file.path)) and old.logged != copy.logged:
@@ -339,8 +343,27 @@ class Survey:
         if found and not self._previous:
             raise TableError(self.left_out[-len(found)])
         paths = {duplicate.path for duplicate, _ in found}
+        sized = (merges.Sized(c, counts[c.shape][row]) for c, row in zip(fresh, rows, strict=True))
+        digested = [one for one in sized if one.chunk.rows_digest and one.chunk.path not in paths]
+        paths |= self._leave_out_merged(kept, fresh, digested) if digested else set()
         self.uncounted |= paths & before.keys()
         return paths
+
+    def _leave_out_merged(
+        self, kept: list[Chunk], fresh: list[Chunk], new: list[merges.Sized]
+    ) -> set[str]:
+        """Gives their paths, and marks their parts in the two lists of chunks."""
+        before, ids = merges.sized(self._previous) if self._previous else [], {c.id for c in kept}
+        counted = [one for one in before if one.chunk.id in ids]
+        gone = [one for one in before if one.chunk.id not in ids]
+        found = list(merges.find(counted, gone, new, list(self._shapes)))
+        self.left_out += [merges.refusal(*each) for each in found]
+        if found and not self._previous:
+            raise TableError(self.left_out[-1])
+        marks = {part.id: merged.rows_digest for merged, parts in found for part in parts}
+        for chunks in (kept, fresh) if found else ():
+            chunks[:] = [replace(c, merged_into=marks.get(c.id, c.merged_into)) for c in chunks]
+        return {merged.path for merged, _ in found}
 
     def _given_up(self, fresh: list[Chunk]) -> set[str]:
         """The paths left out that lose their old chunk, which can no longer be read anyway."""
@@ -429,6 +452,8 @@ class Survey:
             unpacked=first.unpacked,
             is_unproved=first.is_unproved,
             sums=first.sums,
+            rows_digest=(old.rows_digest if old and same else 0) or first.rows_digest,
+            merged_into=old.merged_into if old and same else 0,
         )
         if old and same and old.content:
             chunk = replace(chunk, content=old.content, outline="", sums=old.sums or chunk.sums)

@@ -5,6 +5,10 @@ which covers their values too, as those are part of its rows. A purge records th
 files that have left the table and are nowhere to be found. A `Screen` then keeps such files out.
 Compressed text has those of what it unpacks to as well, so it is known however it is packed.
 
+A file whose rows were digested has two more: one of its rows, which knows it in any order or
+format, and a *link*, which is that one XOR a digest of its bytes. The first counts only while those
+bytes are erased, as a purge that finds the file somewhere learns only of its bytes.
+
 A worker that was forgotten may also return with files that the table never had. A *bar* keeps out
 those that are older than the purge which could not look at them. Its key is the worker's name.
 0.3.0 also barred single folders, by a name and a digest of the folder's path, and those bars hold.
@@ -104,7 +108,22 @@ def digests_in(table: Table, ids: Iterable[int] | None = None) -> Digests:
     """Of these chunks, or of all. A file with no rows has nothing to erase, and many are alike."""
     places = np.arange(len(table.ids)) if ids is None else np.searchsorted(table.ids, list(ids))
     chunks = (table.chunks[n] for n in places[table.summaries["rows"].to_numpy()[places] > 0])
-    return np.array([d for chunk in chunks for d in recorded(chunk)], DIGEST)
+    return np.array([d for chunk in chunks for d in (*recorded(chunk), *_linked(chunk))], DIGEST)
+
+
+def _of_rows(path: str, rows_digest: int) -> int:
+    return _in_partition(path, f"rows {rows_digest}")
+
+
+def _in_partition(path: str, mark: str) -> int:
+    return digest("/".join([mark, *sorted(name for name in path.split("/")[:-1] if "=" in name)]))
+
+
+def _linked(chunk: Chunk) -> list[int]:
+    if not chunk.rows_digest:
+        return []
+    rows = _of_rows(chunk.path, chunk.rows_digest)
+    return [rows, rows ^ _in_partition(chunk.path, chunk.content or chunk.fingerprint)]
 
 
 def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]) -> Findings:
@@ -165,6 +184,7 @@ class Screen:
         """
         if not (len(self.erased) or self.bars):
             return {}
+        findings = list(findings)
         files = [
             (holder, file, (mark, *(by.get(file.path, "") for by in others)))
             for holder, found in findings
@@ -201,11 +221,26 @@ class Screen:
             else:
                 known |= whole
         erased -= known
-        return {
+        spared = {(h, f.path) for (h, f, _), d in zip(files, own, strict=True) if d & counted}
+        return dict.fromkeys(self._rewritten(findings) - spared, ERASED) | {
             (holder, path): ERASED if digests & erased else BARRED
             for holder, path, digests, whole, is_barred in suspects
             if digests & erased or (is_barred and not whole <= known)
         }
+
+    def _rewritten(self, findings: list[tuple[str, Findings]]) -> set[tuple[str, str]]:
+        """The files that have just the rows of an erased one, unless those have counted since."""
+        own = {
+            (holder, path): _of_rows(path, rows)
+            for holder, found in findings
+            for group in found.groups
+            for path, rows in group.rows_digests.items()
+        }
+        erased = np.intersect1d(np.array([*own.values()], DIGEST), self.erased)
+        if len(erased := np.setdiff1d(erased, self.departed)) and self.table:
+            erased = np.setdiff1d(erased, digests_in(self.table))
+        linked = {int(d) for d in erased if np.isin(self.erased ^ d, self.erased).any()}
+        return {copy for copy, rows in own.items() if rows in linked}
 
     def _in_folder(self, holder: str, folder: str) -> float:
         scopes = folder, *(f"{above}/" for above in with_parents([folder]))

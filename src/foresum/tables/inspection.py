@@ -34,6 +34,7 @@ from foresum.model.table import (
     Shape,
     number_of,
 )
+from foresum.model.unload import PART
 from foresum.tables.flaws import Flaw, Flawed
 from foresum.tables.lakes.commit import AMBIGUOUS, Declared
 from foresum.tables.lakes.deletes import checksums, positions
@@ -42,6 +43,7 @@ from foresum.tables.parquet import footers, indexes, lists, maps, proving, split
 from foresum.tables.parquet.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.partitions import key_types, partition_keys, quirks_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
+from foresum.tables.row_digests import digest_of_rows
 from foresum.tables.schema import stated_types
 from foresum.tables.sources import unfinished
 from foresum.tables.sources.listing import SIDE_FOLDERS, Listed, kind_of, of_object, of_status
@@ -101,6 +103,8 @@ class Inspect(Struct, frozen=True):
     """The bytes, if it is to have the time that so many may take."""
     suspects: list[str] = []
     """The files that may be duplicates. Each is both outlined and read whole."""
+    digested: list[str] = []
+    """The large Parquet files that may be merged from others. Each has its rows digested too."""
 
     def puts_off(self, path: str, size: int) -> bool:
         may_wait = self.may_put_off and path not in self.suspects
@@ -146,6 +150,7 @@ class Group(Struct, frozen=True):
     sums: dict[str, str] = {}
     """These four are by path, as the fields of `Chunk`."""
     unproved: list[str] = []
+    rows_digests: dict[str, int] = {}
 
     def at(self, places: list[int]) -> "Group":
         """Only some of its files."""
@@ -171,7 +176,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
     problems, contents, flaws = dict[str, str](), dict[str, str](), dict[str, Flaw]()
     stated, outlines = stated_types(engine, order.reader.types), dict[str, str]()
     unpacked: dict[str, str] = {}
-    unproved, sums = set[str](), dict[str, str]()
+    unproved, sums, digests = set[str](), dict[str, str](), dict[str, int]()
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in chain(_each_held(order, folder), _outlived(engine, order, loan, problems)):
         problems.pop(path, None)
@@ -195,6 +200,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
+                if order.is_hashed and not order.declared and (form != "parquet" or own.is_decoded):
+                    digests[path] = digest_of_rows(engine, local, form, shape)
                 deletes = order.logged[path].deletes if order.declared else ()
                 sums[path] = with_deletes(own.sums(), checksums(deletes, order.hashed.get(path)))
                 if order.is_hashed and needs_content(path, file.size):
@@ -226,7 +233,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
         )
         group = Group(shape, files, fingerprints, summaries, *marks)  # type: ignore[arg-type]
         doubted = [file.path for file in files if file.path in unproved]
-        groups.append(replace(group, unproved=doubted))
+        digested = {f.path: digests[f.path] for f in files if digests.get(f.path)}
+        groups.append(replace(group, unproved=doubted, rows_digests=digested))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     copied = [old.path for old in order.emptied if was_copied(old, folder / old.path)]
@@ -287,6 +295,9 @@ class _Bytes:
         self._is_proved = is_asked or is_whole
         self.is_unproved = not (self._is_proved or (old and self._known and not old.is_unproved))
         self.is_read = self._is_proved and not self._rest
+        is_short = file.size <= storage.HASHED_WHOLE or path in order.digested
+        self.is_decoded = is_short and not self._rest
+        """Whether its rows are to be digested."""
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
         self.content, self._sums = self._known, old.sums if old and is_same else ""
         is_summed = bool(old and self._known and has_sums(old))
@@ -523,6 +534,7 @@ def _read_footer(
     listed: str,
 ) -> tuple[Shape, dict[str, Any]]:
     footer = footers.read_footer(path := own.local)
+    own.is_decoded &= PART.encode() not in (footer.metadata or ())
     schema = repr(footer.schema).partition("\n")[2]  # the first line is the object's address
     has_instants = " int96 " in schema and is_from_spark(footer)
     schema += "instants" * has_instants

@@ -14,7 +14,7 @@ from foresum.model import table_files
 from foresum.model.errors import QueryError
 from foresum.model.sql.nesting import with_open_lists, with_types
 from foresum.model.table import Column
-from foresum.model.unload import KEY_TYPES, Destination, key_type
+from foresum.model.unload import KEY_TYPES, PART, Destination, key_type
 from foresum.unload.committing import using
 from foresum.unload.iceberg_files import field_ids
 from foresum.unload.keys import as_text, folder_name
@@ -29,7 +29,6 @@ STAGED = pa.schema({"name": "string", "partition": "string", "rows": "int64", "s
 _STORED_AS = {"HUGEINT": "DECIMAL(38, 0)", "UHUGEINT": "DECIMAL(38, 0)"}
 """DuckDB would write these as doubles, and so round a sum of integers."""
 MOST_HOURS = 2**32 // 3_600_000
-PART = "foresum.part"
 _ROWS = "_rows_to_write"
 
 
@@ -82,7 +81,6 @@ def _copy(rows: str, columns: Mapping[int, Column], path: Path, options: str) ->
 
 
 def _footer(marks: Mapping[str, str]) -> str:
-    """Two tasks may write the same rows, and their files must not pass for copies."""
     pairs = (*marks.items(), (PART, secrets.token_hex(8)))
     return f"KV_METADATA {{{', '.join(f'{literal(k)}: {literal(v)}' for k, v in pairs)}}}"
 

@@ -115,7 +115,7 @@ CSV's 9.5 ms for 67 MB is the roofline of a read and a CRC. The decoder's share 
 
 A deletion vector has a CRC of its own, but Iceberg's position delete files have none, so a flipped bit deleted another row. A chunk's
 sums now end with one for the rows that each of its delete files names. A later commit's inspection holds the old files to those, or it
-would take the damage for true. A lake's log and manifests are read as they are.
+would take the damage for true. For a lake's log, see bugs/files/damaged-delta-log-moved-rows.md.
 
 ## Files with no inodes
 

@@ -41,4 +41,7 @@ digest of rows counts only while its link leads to erased bytes. No stored forma
 
 - Parts that are sorted into several files, which matches no sum, and parts that are large or that 0.6.0 inspected.
 - A merged Parquet object of over 8 MiB in S3, and one that is seen before its parts.
+- Parts with originals on several workers. Leaving the merged file out there failed ten tests of deletions that are in
+  doubt, whose own rules already make such a table stale once any original goes.
+- At an add, a merged file on another worker than its parts, for the same reason.
 - Erased rows among others.

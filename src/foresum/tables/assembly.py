@@ -357,6 +357,8 @@ class Survey:
         counted = [one for one in before if one.chunk.id in ids]
         gone = [one for one in before if one.chunk.id not in ids]
         found = list(merges.find(counted, gone, new, list(self._shapes)))
+        if not self._previous:  # parts on another worker may be in a doubt that an add inherits
+            found = [(m, own) for m, own in found if {*own[0].holders} <= {*m.holders}]
         self.left_out += [merges.refusal(*each) for each in found]
         if found and not self._previous:
             raise TableError(self.left_out[-1])

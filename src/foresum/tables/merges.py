@@ -58,8 +58,14 @@ def find(
             parts = marked.get(chunk.rows_digest, [])
             if not parts and place < MOST_TRIED:
                 parts = _parts(chunk.rows_digest, rows, others[key])
+                parts *= all(map(_has_one_original, parts))
             if parts := [part for part in parts if part.id not in absent]:
                 yield chunk, parts
+
+
+def _has_one_original(chunk: Chunk) -> bool:
+    """If not, a compaction may have deleted only some, and the rules for such doubts decide."""
+    return len(chunk.stamps) == 1 and not chunk.wanted
 
 
 def _parts(digest: int, rows: int, files: Sequence[Sized]) -> list[Chunk]:

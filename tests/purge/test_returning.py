@@ -253,7 +253,7 @@ def test_nor_does_it_keep_the_name_of_one_that_was_made_again(cluster, db):
     top = cluster.nodes[1].folder / "chunks/remade"
     for folder in "y-folder", "other":
         put(top / folder / "a.parquet", ["kept"])
-    db.add_table("remade", "workers:remade", samples=False).drop()
+    db.add_table("remade", "workers:remade", samples=False, accept_duplicates=True).drop()
     (top / "y-folder").rename(top.parents[1] / "remade")
     (top / "y-folder").mkdir()
     purge(db, "remade")
@@ -268,7 +268,9 @@ def test_a_folder_is_swapped_and_written_to_between_the_drop_and_the_purge(clust
     dropped, away = time.time(), top.rename(top.parents[1] / "refilled")
     eventually(lambda: put(top / "b.parquet", ["kept"]).stat().st_mtime > dropped)
     purge(db, "refilled")
-    table = db.add_table("refilled", "workers:refilled", samples=False, pinned=True)
+    table = db.add_table(
+        "refilled", "workers:refilled", samples=False, pinned=True, accept_duplicates=True
+    )
     assert table.info.rows == 2
     shutil.rmtree(top)
     away.rename(top)
@@ -316,7 +318,7 @@ def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, 
     put(first / "a.parquet", ["kept"])
     for folder in first, second:
         put(folder / "disk/old/b.parquet", ["kept"])
-    table = db.add_table("moved", "workers:moved")
+    table = db.add_table("moved", "workers:moved", accept_duplicates=True)
     away = unmount(cluster, second / "disk", cluster.nodes[2].folder / "moved")
     table.refresh()
     purge(db, "moved")
@@ -380,7 +382,8 @@ def test_a_corrected_file_in_a_swapped_folder_is_counted_after_a_drop_and_a_purg
     first, second = (node.folder / "chunks" / name for node in cluster.nodes[1:])
     put(first / "a.parquet", ["kept"])
     put(second / "b.parquet", ["kept", "erased"])
-    add = partial(db.add_table, name, f"workers:{name}", samples=False, pinned=True, replace=True)
+    options = {"samples": False, "pinned": True, "replace": True, "accept_duplicates": True}
+    add = partial(db.add_table, name, f"workers:{name}", **options)
     table = add()
     away = second.rename(cluster.nodes[2].folder / name)
     second.mkdir()

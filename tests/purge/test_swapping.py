@@ -73,7 +73,9 @@ def test_a_purge_keeps_no_name_of_a_folder_that_a_refresh_gave_up(cluster, db, i
     top = cluster.nodes[1].folder / "chunks" / (name := f"emptied{is_dropped}")
     for folder in (secret := f"x-folder{is_dropped}"), "other":
         put(top / folder / "a.parquet", ["kept"])
-    table = db.add_table(name, f"workers:{name}", samples=False, pinned=True)
+    table = db.add_table(
+        name, f"workers:{name}", samples=False, pinned=True, accept_duplicates=True
+    )
     unmount(cluster, top / secret, cluster.nodes[1].folder / name)
     table.refresh(forget_absent=True)
     (top / secret).rmdir()

@@ -6,13 +6,14 @@ that changed, and a few witnesses that stand for all the others, one for each sh
 as they were, the result is spliced back. If not, the whole table must be surveyed.
 """
 
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Collection, Sequence
 from itertools import compress
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from foresum.model.codec import ChunkSet
 from foresum.model.table import Chunk, Shape, Table
 from foresum.tables import ambiguity, duplicates, merges, summaries
 
@@ -99,7 +100,7 @@ def _may_repeat(counted: list[Chunk], new: list[Chunk], shapes: Sequence[Shape])
 
 
 def _may_be_merged(
-    table: Table, gone: Container[int], fresh: list[Chunk], added: pa.Table, shapes: Sequence[Shape]
+    table: Table, gone: ChunkSet, fresh: list[Chunk], added: pa.Table, shapes: Sequence[Shape]
 ) -> bool:
     pairs = zip(fresh, added["rows"].to_pylist(), strict=True)
     new = [merges.Sized(chunk, rows) for chunk, rows in pairs if chunk.rows_digest]

@@ -44,15 +44,16 @@ def db(folder):
         yield db
 
 
-def total(db, rows):
+def total(db, rows, allow_stale=True):
     try:
-        return db.submit(f"SELECT sum(x) FROM {rows}").result(allow_stale=True)[0][0].as_py()
+        return db.submit(f"SELECT sum(x) FROM {rows}").result(allow_stale=allow_stale)[0][0].as_py()
     except foresum.TableError as error:
         return str(error)
 
 
 def test_durations_that_the_last_release_mixed_are_found(db, folder):
-    assert "one unit" in total(db, "mixed") and "one unit" in total(db, "mixed_pinned")
+    for name in "mixed", "mixed_pinned":
+        assert "one unit" in total(db, name, allow_stale=False) and total(db, name) == 5
     put(folder / "mixed/1.parquet", "ns")
     eventually(lambda: total(db, "mixed") == 10)
 
@@ -66,6 +67,7 @@ def test_nor_is_a_new_file_mixed_with_its_old_ones(db, folder):
 
 
 def test_a_pinned_file_that_has_gone_is_not_pruned_by_what_the_last_release_found(db):
-    assert re.search(r"1\.parquet: it is missing.*a refresh", total(db, "drifted WHERE n = 0"))
+    refusal = total(db, "drifted WHERE n = 0", allow_stale=False)
+    assert re.search(r"1\.parquet: it is missing.*a refresh", refusal)
     db.table("drifted").refresh()
     assert total(db, "drifted WHERE n = 0") == 5

@@ -78,6 +78,12 @@ def test_a_made_table_does_not_round_later_rows(db, pg, first, using):
     assert column(pg, "SELECT x FROM t ORDER BY x") == [3, 100, 148]
 
 
+def test_a_real_has_six_digits_in_a_column_of_means(pg):
+    pg.execute("CREATE TABLE t AS SELECT avg(n) AS x FROM (VALUES (1)) v(n)")
+    pg.execute("INSERT INTO t SELECT 148.07::real")
+    assert column(pg, "SELECT x::float8 FROM t ORDER BY 1") == [1, 148.07]
+
+
 def test_a_column_whose_digits_were_stated_still_rounds(pg):
     pg.execute("CREATE TABLE s (x numeric(8, 1))")
     pg.execute("CREATE VIEW v AS SELECT coalesce(x, x) AS x FROM s")

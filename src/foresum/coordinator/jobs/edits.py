@@ -86,7 +86,7 @@ def _unrounded(value: str, own: pa.DataType, column: str, type: str) -> str:
     """Its cast, which fails if that changes its figures. Postgres takes 15 of a float's."""
     is_float, is_exact = pa.types.is_floating(own), pa.types.is_integer(own)
     is_exact |= pa.types.is_decimal(own) and own.scale <= decimal_scale(type)
-    if is_float if type == "DOUBLE" else is_exact:
+    if own == pa.float64() if type == "DOUBLE" else is_exact:
         return f"CAST({value} AS {type})"
     figures = 6 if own == pa.float32() else 15
     text = f"printf('%.{figures - 1}e', {value})" if is_float else f"CAST({value} AS VARCHAR)"

@@ -15,8 +15,10 @@ import click
 
 import foresum
 
+CROWD = 100
 
-def measure(url: str, using: str, clients: int, rows: int) -> dict[str, object]:
+
+def measure(url: str, using: str, clients: int, rows: int, before: int) -> dict[str, object]:
     def insert(number: int) -> float:
         began = time.monotonic()
         try:
@@ -28,6 +30,8 @@ def measure(url: str, using: str, clients: int, rows: int) -> dict[str, object]:
     failed = Counter[str]()
     with foresum.connect(url) as db, ThreadPoolExecutor(clients) as threads:
         db.submit(f"CREATE OR REPLACE TABLE t (i BIGINT) {using}").result()
+        with ThreadPoolExecutor(CROWD) as crowd:
+            list(crowd.map(insert, range(-before, 0)))
         began = time.monotonic()
         seconds = list(threads.map(insert, range(rows)))
         took = time.monotonic() - began
@@ -39,22 +43,23 @@ def measure(url: str, using: str, clients: int, rows: int) -> dict[str, object]:
         "of the last 50": round(statistics.median(seconds[-50:]), 3),
         "slowest": round(max(seconds), 2),
         "failed": dict(failed),
-        "is right": set(found.to_pylist()[0].values()) == {rows - failed.total()},
+        "is right": set(found.to_pylist()[0].values()) == {before + rows - failed.total()},
     }
 
 
 @click.command(help=__doc__)
 @click.option("--clients", multiple=True, default=(1, 100), show_default=True)
 @click.option("--rows", default=300, show_default=True, help="In all, for each line.")
+@click.option("--before", default=0, help="INSERTs that the table has had, and are not timed.")
 @click.option("--coordinators", default=3, show_default=True)
 @click.option("--lookup", is_flag=True, help="A lookup, in place of an Iceberg table.")
-def main(clients: tuple[int, ...], rows: int, coordinators: int, lookup: bool) -> None:
+def main(clients: tuple[int, ...], rows: int, before: int, coordinators: int, lookup: bool) -> None:
     with tempfile.TemporaryDirectory() as folder:
         (outputs := Path(folder, "outputs")).mkdir()
         with foresum.LocalCluster(workers=2, coordinators=coordinators, outputs=[outputs]) as up:
             for count in clients:
                 using = "" if lookup else "USING iceberg"
-                click.echo(json.dumps(measure(up.url, using, count, rows)))
+                click.echo(json.dumps(measure(up.url, using, count, rows, before)))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Writes that are valid in any order all succeed, however they overlap."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -9,6 +10,8 @@ import pytest
 from pyiceberg.table import StaticTable
 
 import foresum
+from foresum.coordinator.catalog.turns import IDLE_SECONDS
+from tests.waiting import eventually
 from tests.writes.rig import by_pyiceberg, run
 
 STORES = pytest.mark.parametrize("using", ["", "USING iceberg"])
@@ -165,3 +168,32 @@ def test_transactions_that_delete_in_opposite_orders_both_end(cluster, db):
             connections[number].execute(f"DELETE FROM {table} WHERE x = {number}")
         done = set(at_once(finish, range(2))) - {None}
     assert done and run(db, "FROM t") == run(db, "FROM u") == [(x,) for x in {0, 1} - done]
+
+
+@pytest.mark.parametrize("ahead", ["Postgres", "Python"])
+def test_deletes_that_wait_in_their_groups_line_all_succeed(cluster, db, ahead):
+    def delete(number):
+        with connected(cluster, autocommit=True) as pg:
+            return pg.execute(f"DELETE FROM t WHERE x = {number}").rowcount
+
+    def in_line():
+        return sum(job.progress.awaits == "turn" for job in db.jobs("ann"))
+
+    run(db, "CREATE TABLE t AS FROM range(5) r(x)")
+    run(db, "CREATE TABLE busy USING iceberg AS FROM range(1000000) r(x)")
+    with foresum.connect(cluster.url) as operator, ThreadPoolExecutor() as threads:
+        operator.set_group("narrow", users=["ann"], running_jobs=1)
+        try:
+            blocker = db.submit("SELECT max(md5(repeat(x::VARCHAR, 50000))) FROM busy")
+            first = db.submit("DELETE FROM t WHERE x = 4") if ahead == "Python" else None
+            counts = threads.map(delete, range(4))
+            eventually(lambda: in_line() > bool(first))
+            time.sleep(IDLE_SECONDS + 1)
+            assert in_line() == 1 + bool(first)
+            blocker.cancel()
+            assert list(counts) == [1] * 4
+            assert not first or first.result(120).to_pylist() == [{"rows": 1}]
+        finally:
+            blocker.cancel()
+            operator.drop_group("narrow")
+    assert run(db, "FROM t") == ([] if first else [(4,)])

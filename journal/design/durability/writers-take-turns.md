@@ -50,3 +50,12 @@ have not seen. So a write counts as far from a limit only below three quarters o
 
 ## Numbers
 
+One run of `python -m benchmarks.writers`, with three coordinators and two workers, on a machine that others kept busy. It had
+300 INSERTs into an Iceberg table for each line, and came before an INSERT stopped reading a small table's rows.
+
+| Clients | Rows a second | Slowest | Failed |
+| --- | --- | --- | --- |
+| 1 | 3.3 | 1.4 s | 0 |
+| 100 | 26.5 | 6.9 s | 0 |
+
+Turns, batches and merged manifests were not measured apart. Nor was a write's cost after 2,000 others, for which there is `--before`.

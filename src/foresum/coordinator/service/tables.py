@@ -61,8 +61,9 @@ class TableAnswers:
             return await self._get(visit, ask)
         return None
 
-    async def _revision(self, _: Visit, __: service.GetRevision) -> int:
-        await self._mirror.sync()
+    async def _revision(self, _: Visit, ask: service.GetRevision) -> int:
+        if not ask.may_lag:
+            await self._mirror.sync()
         return era(self._mirror.records) + self._mirror.revision
 
     async def _add(self, visit: Visit, ask: service.AddTable) -> TableInfo | None:

@@ -99,7 +99,6 @@ class Conversation:
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
         self._is_writing = False
-        self._catch_up = partial(front.ask, GetRevision(session.caller))
         self._sent_after = reader.sent_after
         """The time of the last reply that can have come before the message in hand was sent."""
         self._owed_tag: str | None = None
@@ -133,8 +132,11 @@ class Conversation:
 
     async def _converse(self) -> None:
         self._unsent += message(b"R", bytes(4)), message(b"K", self.key)
-        with suppress(Error, TimeoutError):  # or a write from just before could seem a later one
-            self._runner.dates.start = await asyncio.wait_for(self._catch_up(), CATCH_UP_SECONDS)
+        for may_lag in False, True:  # if it lags, a write from just before can seem a later one
+            with suppress(Error, TimeoutError):
+                dating = self._front.ask(GetRevision(self._identify(), may_lag))
+                self._runner.dates.start = await asyncio.wait_for(dating, CATCH_UP_SECONDS)
+                break
         with suppress(Unavailable, TimeoutError):  # it then has only its own settings
             asking = self._front.ask(GetOwnSettings(self._identify()))
             self._settings.inherit(await asyncio.wait_for(asking, PATIENCE))

@@ -219,9 +219,14 @@ class StatementRunner:
                 made = await self._outcomes.answer(session, request, date)
                 await self._transaction.isolation.after_job(self._plain, made.job)
                 ask = TryStep(session.caller, replace(asked, job=made.job))
-                step, rows = await patiently(lambda: session.front.ask(ask))
+                try:
+                    step, rows = await patiently(lambda: session.front.ask(ask))
+                except Fenced:  # others have rewritten what it read, and nobody has been told of it
+                    is_strict = self._transaction.isolation.is_strict
+                    if change.verb != "delete" or is_strict or tries >= TRANSLATIONS:
+                        raise
                 warnings = (*made.warnings, *warnings)
-                is_outdated = not await self._holds(written, meant, _makes(change))
+                is_outdated = not (step and await self._holds(written, meant, _makes(change)))
         if is_outdated:  # its rows have not been stored
             if tries >= TRANSLATIONS:
                 raise SqlError("40001", CHANGING)

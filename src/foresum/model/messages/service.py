@@ -313,7 +313,7 @@ class AwaitSamples(AboutTable[TableInfo | None], frozen=True):
 
 
 class GetRevision(UsersAsk[int], frozen=True):
-    pass
+    may_lag: bool = False
 
 
 class TableWrite(UsersAsk[R], frozen=True):

@@ -329,7 +329,9 @@ def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, 
     (second / "disk/old").rename(second / "disk/new")
     assert table.refresh().info.rows == 2
     (second / "disk/new").rename(second / "disk/newer")
-    assert db.add_table("moved", "workers:moved", replace=True).info.rows == 2
+    assert (
+        db.add_table("moved", "workers:moved", replace=True, accept_duplicates=True).info.rows == 2
+    )
 
 
 def test_a_disk_that_came_back_before_the_purge_is_not_barred(cluster, db):

@@ -1,6 +1,7 @@
 """A commit of a lake that changes after it was read moves no rows, and loses none."""
 
 import shutil
+from contextlib import suppress
 
 import pyarrow as pa
 import pytest
@@ -44,3 +45,12 @@ def test_a_commit_that_loses_a_file_is_found(tmp_path, spoil):
     shutil.rmtree(lake)
     append(lake, 5)
     assert len(source.list(list).files) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only a worker keeps the hashes")
+def test_it_is_found_by_a_worker_that_never_read_it_whole(engine, tmp_path):
+    append(tmp_path, 1)
+    commit, before = append(tmp_path, 2), add(engine, tmp_path)
+    commit.write_bytes(commit.read_bytes().replace(b'"add"', b'"ade"'))
+    with suppress(TableError):
+        assert len(add(engine, tmp_path, before).chunks) == 2

@@ -149,6 +149,13 @@ def test_quoted_numbers_keeps_two_spellings_apart(engine, tmp_path):
     assert refusal(table, "SELECT max(osv) FROM t")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each file is typed by itself")
+def test_nor_does_it_merge_two_spellings_from_two_files(engine, tmp_path):
+    texts = lines({"osv": "16.1"}), lines({"osv": "16.10"})
+    table = table_of(engine, tmp_path, *texts, suffix="jsonl", quoted_numbers=True)
+    assert ask(engine, table, "SELECT count(DISTINCT osv) FROM t") == [(2,)]
+
+
 def test_folders_that_stay_text_are_not_compared_with_a_shorter_number(engine, tmp_path):
     table = None
     for hour in "08", "09", "10":

@@ -10,7 +10,6 @@ from faults.replicas import cuts
 from faults.replicas.model import Broken, bytes_of, place_of, wipe_disk
 from faults.replicas.unwatched import UnwatchedModel
 from foresum.cluster.local import Node
-from foresum.cluster.processes import LOG
 
 NOTICE_SECONDS = 3.0
 """A replica that is wrongly let go has gone by then."""
@@ -40,10 +39,7 @@ class CallsModel(UnwatchedModel):
     def drain_what_is_aside(self) -> None:
         path = self._settled_file([home := self._any_worker()])
         with self._aside(path):
-            before = (log := home.folder / LOG).stat().st_size
-            self._db.drain(home.name)
-            self._until(lambda: not home.is_running, "a drain")
-            if b"did not hand over" not in log.read_bytes()[before:]:
+            if not self._left_by_drain(home):
                 wipe_disk(home)
             self._start_all()
 

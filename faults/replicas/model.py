@@ -151,10 +151,14 @@ class Model:
         if short := self._short(2 if len(self._workers) > 2 else 1):
             raise Broken(f"a drain left {short} short")
 
-    def _retire(self, worker: Node) -> None:
+    def _left_by_drain(self, worker: Node) -> str:
+        before = (log := worker.folder / LOG).stat().st_size
         self._db.drain(worker.name)
         self._until(lambda: not worker.is_running, "a drain")
-        if left := (worker.folder / LOG).read_text().partition("did not hand over")[2]:
+        return log.read_bytes()[before:].decode().partition("did not hand over")[2]
+
+    def _retire(self, worker: Node) -> None:
+        if left := self._left_by_drain(worker):
             raise Broken(f"a drain did not hand over{left}")
         wipe_disk(worker)
 

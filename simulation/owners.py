@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.failure_detector import BEAT, FailureDetector
+from foresum.coordinator.jobs.failure_detector import BEAT, REACH, FailureDetector
 from foresum.coordinator.jobs.holds import Hold
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.store import COMMIT_SECONDS, JobStore
@@ -53,7 +53,7 @@ class Quorum:
         if (update := self.ledger.propose(*change)) is None:
             world.note("a commit lost its race")
             return None
-        if records := {k: r for k, r in update.records.items() if not k.startswith(BEAT)}:
+        if records := {k: r for k, r in update.records.items() if not k.startswith((BEAT, REACH))}:
             world.note("a commit applied after its timeout" if is_late else "a commit", *records)
             self.checker.committing(
                 self.ledger.records, Update(update.revision, records), self.blobs

@@ -99,7 +99,7 @@ HOLD_PLANTS = {
     "a submit is answered before its commit": Plant(
         Ownership,
         "begin",
-        "await (settle or self._store.settle)(rule)",
+        "await (settle or self._store.settle)(queuing if must_wait else rule)",
         "await asyncio.wait([asyncio.ensure_future(self._store.settle(rule))], timeout=1e-5)",
     ),
     "an answer is acknowledged before its commit": Plant(

@@ -109,7 +109,8 @@ class _Host:
     def note(self, text: str) -> None:
         """The job's log is not kept."""
 
-    def call(self, _: str, function: Any, args: tuple[object, ...], then: Any) -> None:
+    def call(self, _: str, function: Any, args: tuple[object, ...], then: Any, **__: Any) -> None:
+        """An estimate that fails here fails the trial."""
         self.due.append(lambda: then(function(self._engine, *args)))
 
 

@@ -77,7 +77,8 @@ class Upgrades:
                 error = attempt.exception()
                 has_waited = time.monotonic() - upgrade.began > RETRY_SECONDS  # for late workers
                 is_fault = isinstance(error, TableError | Unavailable if has_waited else TableError)
-                if is_fault and (rest := await self._without_faults(entry, upgrade.inspections)):
+                may_spare = is_fault and entry.places
+                if may_spare and (rest := await self._without_faults(entry, upgrade.inspections)):
                     return replace(rest, refresh_problem=str(error))
                 attempt.result()
         return entry

@@ -519,6 +519,7 @@ class Survey:
         shares = summaries.shares(whole, len(columns)) if self.format == "parquet" else ()
         given = tuple(column.name for column in columns if column.name.lower() in stated)
         found_text = {c.name.lower() for c in columns if c.type == "VARCHAR"} - stated.keys()
+        found_text -= {key.name.lower() for shape in used for key in shape.key_types}
         keys = {k: v for k, v in by_folder.items() if k.name.lower() in found_text}
         keys = {} if self._declared else keys
         figures = partitions.figures(keys)

@@ -33,7 +33,7 @@ from foresum.wire.allowance import Hold
 from foresum.wire.flow import DEAD_AFTER, FIRST_SHARE, PIECE, WINDOW, Flow, share_among, this_flow
 from foresum.wire.lanes import GRANT, OFFER, PART, RECEIPT, Incoming, Outgoing, Parcel
 
-PROTOCOL = 8
+PROTOCOL = 9
 """Raise it in each release whose nodes cannot work with those of the release before."""
 HEADER = struct.Struct("<BII")
 CREDIT, LINKS = b"+", struct.Struct("<I")

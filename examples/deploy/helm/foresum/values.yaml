@@ -1,6 +1,6 @@
 # docs/operations/kubernetes.md says how to make the image and the secrets.
 
-image: foresum:0.6.0
+image: foresum:0.7.0
 imagePullSecrets: []
 
 coordinators:

@@ -21,6 +21,7 @@ from foresum.ledger import Change, MemoryLedger, Mirror, Record
 from foresum.model.catalog.access import Caller, Grant, Grants, Guard, Source
 from foresum.model.catalog.entry import (
     RENAMED,
+    TENURES,
     Entry,
     closed_key_by_name,
     former_key,
@@ -97,7 +98,8 @@ def test_its_entry_alone_closes_the_jobs_of_a_table_with_very_many_former_names(
     view = view_of({key_of("t0"): Entry(name="t0", guard=shared)})
     for n in range(130):
         view = renamed(view, f"t{n}", f"t{n + 1}")
-    assert len(view) == 2 and Access(view).may_read_job(BOB, job_on("t0", shared))
+    assert sum(not key.startswith(TENURES) for key in view) == 2
+    assert Access(view).may_read_job(BOB, job_on("t0", shared))
     view |= view_of({key_of("t130"): Entry(name="t130", guard=Guard(shared.id, "ann", True))})
     assert not Access(view).may_read_job(BOB, job_on("t0", shared))
 

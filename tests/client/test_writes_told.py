@@ -75,7 +75,9 @@ def test_a_statement_that_is_recorded_is_not_denied_and_its_job_says_so(lent, na
 @pytest.mark.parametrize("sql", ["COPY t TO '/out'", "CREATE TABLE u AS FROM t", "FROM t"])
 def test_to_lose_sight_of_a_running_write_leaves_it_in_doubt(kind, sql):
     store = Mock(**{"transport.call.side_effect": kind("no")})
-    job = Job(store, Mock(request=Request(sql), progress=Mock(state="running")), 0)
+    job = Job(
+        store, Mock(request=Request(sql), progress=Mock(state="running"), uncommitted=False), 0
+    )
     with pytest.raises(kind) as error:
         job.wait_exact()
     assert ("may yet" in str(error.value)) == (sql != "FROM t")

@@ -2,9 +2,12 @@
 
 import psycopg
 import pytest
+from click.testing import CliRunner
 from psycopg import errors
 
 import foresum
+from foresum.cli import main
+from foresum.client.job import telling_outcome
 
 
 @pytest.fixture
@@ -20,6 +23,22 @@ def hal(shared_cluster):
 def pg(shared_cluster, hal):
     with psycopg.connect(shared_cluster.postgres_url, user="hal") as connection:
         yield connection
+
+
+def test_no_client_takes_a_rolled_back_writes_job_for_its_effect(shared_cluster, pg, hal):
+    hal.upload("held_undone", {"x": [1, 2, 3]})
+    pg.execute("DELETE FROM held_undone WHERE x < 3")
+    pg.rollback()
+    (job,) = (job for job in hal.jobs("hal") if "held_undone" in job.request.sql)
+    with pytest.raises(foresum.QueryError, match="only if that commits"):
+        job.resume()
+    with pytest.raises(foresum.Error, match=r"^lost$"), telling_outcome(job):
+        raise foresum.Error("lost")
+    for verb in "show", "watch":
+        arguments = ["jobs", verb, job.id, "--url", shared_cluster.url, "--user", "hal"]
+        assert "only if that commits" in " ".join(
+            CliRunner().invoke(main, arguments).stderr.split()
+        )
 
 
 def test_a_commit_stores_what_was_read_whatever_has_changed_since(pg, hal):

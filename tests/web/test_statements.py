@@ -1,5 +1,7 @@
 """The page carries out each kind of statement once, and says what became of it."""
 
+import psycopg
+
 from tests.waiting import eventually
 from tests.web.stand_in import REQUEST, RUNNING, snapshot
 
@@ -46,6 +48,16 @@ def test_a_write_that_was_only_ready_is_not_done_and_none_is_to_be_run_again(pag
     page.get(coordinator.url)
     page.expect("#rows td", "a")
     assert page.texts("#grade") == ["Not done"] and page.texts("#behind") in ([], [""])
+
+
+def test_a_write_that_was_rolled_back_is_not_called_done(page, shared_cluster, db):
+    with psycopg.connect(shared_cluster.postgres_url, user="ann") as pg:
+        pg.execute("CREATE TABLE page_undone AS SELECT 1 AS n")
+        pg.rollback()
+    (job,) = (job for job in db.jobs() if "page_undone" in job.request.sql)
+    page.get(f"{shared_cluster.url}/#{job.id}")
+    page.expect("#meaning", "only if its Postgres transaction commits")
+    assert page.texts("#grade") == ["Staged"]
 
 
 def test_the_page_drops_a_view(page, shared_cluster, db):

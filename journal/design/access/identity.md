@@ -27,6 +27,8 @@ it, and each ended table that has had it. That last part is for dbt, which renam
 | The same, folding old ids into bare names | A chain of three renames loses its far names, which is a leak. |
 | Former names with the time of the rename | Folders and origins have no times. |
 
+That missed the earlier loads of a table that is renamed later, which [tenures](tenures.md) now find.
+
 A record for each id also grows, by one for each run of a model. So `purging/ended_tables.py` drops those that nothing mentions.
 
 ## Where rows came from

@@ -23,7 +23,14 @@ from rich.text import Text
 
 from foresum.cli.options import Output
 from foresum.client import Job, Snapshot, present
-from foresum.client.job import TOO_LATE, ending_at_interrupt, is_too_late, telling_outcome
+from foresum.client.job import (
+    IN_TRANSACTION,
+    TOO_LATE,
+    awaits_commit,
+    ending_at_interrupt,
+    is_too_late,
+    telling_outcome,
+)
 from foresum.client.transport import ahead
 from foresum.model.arrow.export import AT_ONCE, Exporter, Format
 from foresum.model.errors import Error
@@ -165,6 +172,8 @@ def write(job: Job, snapshot: Snapshot, output: Output) -> None:
     is_watched = output.path is None and sys.stdout.isatty() and sys.stderr.isatty()
     if not (is_watched or output.allow_stale):  # a script sees no warning
         job.require_fresh(snapshot, "pass --allow-stale")
+    if awaits_commit(job):
+        say(IN_TRANSACTION.format(job.id))
     if output.format == "table":
         with _opened(output.path, "w") as text:
             console(text).print(answer(snapshot, output.rows))

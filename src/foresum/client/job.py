@@ -45,6 +45,10 @@ MOVED = (
 WITHDRAWAL_SECONDS = 3.0
 """How long a Ctrl-C during a submit tries to cancel its job."""
 TOO_LATE = "it is too late to cancel job {}, so its write takes effect"
+IN_TRANSACTION = (
+    "job {} is part of a Postgres transaction. Its write counts only if that commits, "
+    "which the job does not show"
+)
 
 
 def is_change(sql: str) -> bool:
@@ -56,7 +60,13 @@ def is_change(sql: str) -> bool:
 
 def is_too_late(job: "Job") -> bool:
     """Whether it is a write that a cancel has just failed to stop."""
-    return job.progress.state in ("running", "exact") and opens_a_write(job.request.sql)
+    is_write = opens_a_write(job.request.sql) and not awaits_commit(job)
+    return is_write and job.progress.state in ("running", "exact")
+
+
+def awaits_commit(job: "Job") -> bool:
+    """Whether it is a Postgres connection's write. Its job cannot tell what became of that."""
+    return job.uncommitted and is_change(job.request.sql)
 
 
 @contextmanager
@@ -88,7 +98,7 @@ def telling_outcome(job: "Job") -> Iterator[None]:
 class Job:
     def __init__(self, store: Store, info: JobInfo, near: int) -> None:
         self.id, self.user, self.submitted = info.id, info.user, info.submitted
-        self.request, self._is_uncommitted = info.request, info.uncommitted
+        self.request, self.uncommitted = info.request, info.uncommitted
         self.progress = info.progress
         """How the job stood when last heard of. `refresh()` asks again."""
         self._store, self._transport, self._near = store, store.transport, near
@@ -147,13 +157,17 @@ class Job:
 
         A write takes effect once, however often it is resumed, as its next job has a fixed id.
         """
+        if awaits_commit(self):
+            raise QueryError(
+                f"{IN_TRANSACTION.format(self.id)}. Send it again only on that connection"
+            )
         if self.refresh().state == "exact":
             return self
         request = replace(self.request, stop_when_ready=False, deadline=None, max_cost=None)
         is_write = opens_a_write(request.sql)
         if self.progress.state == "running" and (is_write or request == self.request):
             return self
-        if self._is_uncommitted:
+        if self.uncommitted:
             raise QueryError(
                 f"job {self.id} is part of a Postgres transaction, or reads a temporary table. "
                 "Send its statement again on that connection"

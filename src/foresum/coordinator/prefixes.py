@@ -14,7 +14,15 @@ from foresum.coordinator.pool.workers import NAMES
 from foresum.coordinator.synopses.store import STORES
 from foresum.coordinator.synopses.upkeep import BEATS, CLAIMS
 from foresum.coordinator.tables.service import ROSTER
-from foresum.model.catalog.entry import FORMER_NAMES, GRANTS, RENAMED, RETIRED, TABLES, TOMBSTONES
+from foresum.model.catalog.entry import (
+    FORMER_NAMES,
+    GRANTS,
+    RENAMED,
+    RETIRED,
+    TABLES,
+    TENURES,
+    TOMBSTONES,
+)
 from foresum.model.catalog.groups import GROUPS, USAGE
 from foresum.model.catalog.purge import HISTORIES, PURGE_BEGUN, PURGE_CLEARED, PURGES
 from foresum.model.catalog.schemas import SCHEMAS
@@ -22,7 +30,7 @@ from foresum.model.table_files import FOLDERS
 
 KEPT = (
     *(TOMBSTONES, GRANTS, INTENTS, RETIRED, GROUPS, SCHEMAS),  # no values
-    *(FORMER_NAMES, RENAMED),  # no values
+    *(FORMER_NAMES, RENAMED, TENURES),  # no values
     *(USAGE, rules.DELETED),  # a purge blanks their labels
     TABLES,  # a purge rewrites its own, blanks views' columns, and names made tables
     *(rules.JOB, rules.SNAPSHOT, rules.PROGRESS),  # a purge deletes its table's

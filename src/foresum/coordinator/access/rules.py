@@ -28,7 +28,8 @@ from typing import Literal
 from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
-from foresum.coordinator.access.identity import guard_under, id_made_by, id_of, live_name
+from foresum.coordinator.access.had_sources import HadSources
+from foresum.coordinator.access.identity import guard_under, id_made_by, id_of, live_name, names_had
 from foresum.coordinator.access.job_tables import tables_of
 from foresum.engine import quote
 from foresum.ledger import View, decoded, keys_under
@@ -202,11 +203,11 @@ class Access:
         """
         name, private = old.name.lower(), self.private_sources(job)
         others = [seen for seen in private if not _is_of(old, seen)]
-        new = _not_yet_in(old, job, others)
+        new = _not_yet_in(self._view, old, job, others)
         grants = self._granted(old.name, old.guard).values()
         kept = [g for g in grants if all(self._may_see(_holder(g), seen) for seen in new)]
         had = old.made_from if len(others) < len(private) else ()
-        return made_from(name, job, others, had), kept
+        return made_from(self._view, name, job, others, had), kept
 
     def would_show(self, old: Entry, job: Job, caller: Caller) -> bool:
         """Whether an edit would give any reader of the table what they may not read."""
@@ -215,7 +216,7 @@ class Access:
             return True
         readers = list(self._granted(old.name, old.guard).values())
         readers += [Grant(old.guard.owner)] * (old.guard.owner != caller.user)
-        new = _not_yet_in(old, job, others)
+        new = _not_yet_in(self._view, old, job, others)
         return not all(self._may_see(_holder(each), seen) for each in readers for seen in new)
 
     def private_sources(self, job: Job) -> list[Seen]:
@@ -361,22 +362,26 @@ def given_guard(name: str, caller: Caller, shown: Iterable[Seen]) -> Guard:
 
 
 def made_from(
-    name: str, job: Job, sources: Iterable[Seen], besides: Iterable[Source] = ()
+    view: View, name: str, job: Job, sources: Iterable[Seen], besides: Iterable[Source] = ()
 ) -> tuple[Source, ...]:
     """With all that went into any of them that a query made, as the job read it."""
     found = set(besides)
     for seen in sources:
-        found.update(_sources(seen, job), seen.made_from)
+        found.update(_sources(view, seen, job), seen.made_from)
     return tuple(sorted(each for each in found if each.table != name.lower()))
 
 
-def _sources(seen: Seen, job: Job) -> set[Source]:
+def _sources(view: View, seen: Seen, job: Job) -> set[Source]:
     """A count of its rows is the empty name, and a mere mention is `*`. Unknown columns are marked
     with their job, so that they stand for no others."""
     unknown = f"*{id_made_by(job)}" if seen.is_unlisted else "*"
     columns = [unknown] if seen.columns is None else ["", *seen.columns]
-    table, guard = seen.table.lower(), seen.guard
-    return {Source(table, guard.owner, name, guard.renames if name else 0) for name in columns}
+    guard, id = seen.guard, id_of(seen.table, seen.guard)
+    return {
+        Source(table, guard.owner, name, guard.renames if name else 0, id)
+        for table in {seen.table.lower(), *names_had(view, id)}
+        for name in columns
+    }
 
 
 def _is_of(table: Entry, seen: Seen) -> bool:
@@ -384,12 +389,14 @@ def _is_of(table: Entry, seen: Seen) -> bool:
     return id_of(seen.table, seen.guard) == id_of(table.name, table.guard)
 
 
-def _not_yet_in(table: Entry, job: Job, sources: list[Seen]) -> list[Seen]:
+def _not_yet_in(view: View, table: Entry, job: Job, sources: list[Seen]) -> list[Seen]:
     """Those that would bring it private columns which it has not been made from."""
-    had = set(table.made_from)
     had_name = (seen for seen in sources if seen.table.lower() == table.name.lower())
-    new = (s for s in sources if not had.issuperset(made_from(table.name, job, [s])))
-    return [*had_name, *new]
+    had = HadSources(view, table.made_from)
+    return [
+        *had_name,
+        *(s for s in sources if not had.cover(made_from(view, table.name, job, [s]))),
+    ]
 
 
 def _holder(grant: Grant) -> Caller:

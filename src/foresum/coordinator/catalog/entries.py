@@ -15,6 +15,7 @@ from foresum.executors.errands import Errands
 from foresum.ledger import Change, Ledger
 from foresum.model.catalog.entry import (
     FENCE,
+    RIGHTS,
     TABLES,
     Entry,
     Retired,
@@ -88,6 +89,8 @@ class Entries:
         named, recorded = old.blobs if old else set(), await self._recorded(entry.name, put)
         fence = {**await self._write_anew(entry.name, entry.blobs | recorded, named), **fence}
         expect, put = {key: revision, **fence}, {key: encode(entry), **put}
+        if grants_key(entry.name) in put or (old and old.guard.private != entry.guard.private):
+            put = {**put, RIGHTS: b""}
         done = await self.ledger.commit(expect, put, delete)
         self.changed.set()
         for blob in entry.blobs if done is not None else ():

@@ -8,11 +8,19 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access.identity import Identity, id_key, id_of, marks_in
+from foresum.coordinator.access import tenures
+from foresum.coordinator.access.identity import (
+    Identity,
+    id_key,
+    id_of,
+    live_name,
+    marks_in,
+    names_held,
+)
 from foresum.coordinator.jobs import rules
 from foresum.ledger import View, keys_under, revision_of
 from foresum.model.catalog.access import UNCOMMITTED
-from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.entry import FORMER_NAMES, Entry, is_name
 from foresum.model.catalog.purge import PURGE_BEGUN, PURGES, Purge, origin_key, purge_key
 from foresum.model.codec import decode
 from foresum.model.job import Job
@@ -28,26 +36,49 @@ def purge_of(view: View, key: str) -> Purge:
     return replace(purge, revision=purge.revision or view[key].revision)
 
 
-def origins_of(view: View, entries: Mapping[str, Entry], makes: bool) -> dict[str, float]:
-    """The `Job.origins` of a job that reads these tables, and perhaps `makes` one."""
-    found = [origin for entry in entries.values() for origin in (entry.origins or {}).items()]
+def origins_of(
+    view: View,
+    entries: Mapping[str, Entry],
+    makes: bool,
+    named: Iterable[str] = (),
+    is_renamed: bool = False,
+) -> dict[str, float]:
+    """The `Job.origins` of a job that reads these tables, has `named` any others, and perhaps
+    `makes` one. Or those of a table that `is_renamed`."""
+    inherited = [entry.origins for entry in entries.values() if entry.origins]
+    own = dict[str, float]()
     for name in filter(is_name, entries) if makes else ():
         keys = keys_under(view, PURGES) if name in QUOTING else []
         ranks = (purge_of(view, key).rank for key in (*keys, purge_key(name)) if key in view)
-        found.append((origin_key(name), max(ranks, default=0.0)))
+        own[origin_key(name)] = max(ranks, default=0.0)
     stored = (e for n, e in entries.items() if n not in QUOTING and e.guard.id != UNCOMMITTED)
-    return earliest(*found, *(origins_by_id(view, stored).items() if makes else ()))
+    own |= origins_by_id(view, stored) if makes else {}
+    rank = _last_rank(view) if makes else 0.0
+    must_stamp = makes and bool(rank or keys_under(view, FORMER_NAMES))
+    for name in filter(is_name, {*entries, *named}):
+        tenure = tenures.BY_ID if is_renamed else _tenure_of(view, name, entries.get(name))
+        if must_stamp or tenure != tenures.FIRST or any(origin_key(name) in x for x in inherited):
+            own[tenures.stamp(name, tenure)] = rank
+    return tenures.merged(own, *inherited)
+
+
+def _tenure_of(view: View, name: str, read: Entry | None) -> float:
+    tenure = tenures.current(view, name)
+    if read is None or read.guard.id == UNCOMMITTED:
+        return tenure
+    if names_held(view, id := id_of(read.name, read.guard)):
+        return tenures.BY_ID
+    return tenure if tenure == tenures.FIRST or live_name(view, id, name) else tenures.FIRST
 
 
 def origins_by_id(view: View, tables: Iterable[Entry]) -> dict[str, float]:
-    """A table may be purged under any of its names, so each has the rank of the last purge."""
     keys = [id_key(id_of(entry.name, entry.guard)) for entry in tables]
-    ranks = (purge_of(view, key).rank for key in keys_under(view, PURGES) if keys)
-    return dict.fromkeys(keys, max(ranks, default=0.0))
+    return dict.fromkeys(keys, _last_rank(view)) if keys else {}
 
 
-def earliest(*origins: tuple[str, float]) -> dict[str, float]:
-    return dict(sorted(origins, reverse=True))
+def _last_rank(view: View) -> float:
+    """For ids and stamps, as a table may be purged under any of its names."""
+    return max((purge_of(view, key).rank for key in keys_under(view, PURGES)), default=0.0)
 
 
 def is_earlier(view: View, purge: Purge, job: Job) -> bool:

@@ -702,7 +702,8 @@ class Submits:
                 self._catalog.access.require_table(caller, entry, "read")
             guards = self._catalog.access.guards_of(caller, unread) | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
-        origins = origins_of(self._view, entries, bool(makes))
+        named_too = (*job.guards, makes.name) if makes else job.guards
+        origins = origins_of(self._view, entries, bool(makes), named_too)
         if change:  # its guards for these do not say which tables they are
             others = map(self._catalog.access.entry, () if makes else unread)
             origins = origins_by_id(self._view, filter(None, (submission.found, *others))) | origins

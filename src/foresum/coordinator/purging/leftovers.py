@@ -59,11 +59,11 @@ def of_table(view: View, litter: Litter, name: str) -> dict[str, Leftover]:
 
 def _was_of(view: View, folder: Folder, table: Identity) -> bool:
     """For one that no table has. 0.6.0 recorded no ids, and not always the last name."""
+    is_named = not folder.tables.isdisjoint((table.name, *table.former.values()))
     if not folder.ids:
-        return not folder.tables.isdisjoint((table.name, *table.former))
+        return is_named
     is_elsewhere = any(live_name(view, id) not in (None, table.name) for id in folder.ids)
-    is_named = table.name in folder.tables and not is_elsewhere
-    return is_named or not table.ids.isdisjoint(folder.ids)
+    return (is_named and not is_elsewhere) or not table.ids.isdisjoint(folder.ids)
 
 
 @dataclass

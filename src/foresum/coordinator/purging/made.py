@@ -10,7 +10,8 @@ from urllib.parse import unquote
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access.identity import Identity, id_key, ids_among
+from foresum.coordinator.access.identity import Identity
+from foresum.coordinator.access.tenures import stamps_among
 from foresum.coordinator.jobs.purged_jobs import QUOTING, purge_of
 from foresum.ledger import Change, View, keys_under
 from foresum.model.catalog.entry import TABLES, Entry
@@ -56,7 +57,9 @@ def at_first(
 
 def as_purged(view: View, entry: Entry, purge: Purge) -> Entry:
     """The purged table's own rows are new ones from now on, even those that it read from itself."""
-    own = Identity(view, purge.table).marks.intersection(entry.origins or ())
+    identity, stamps = Identity(view, purge.table), stamps_among(entry.origins or ())
+    own = identity.marks.intersection(entry.origins or ())
+    own = {stamps[key][1] if key in stamps else key for key in own} | own - identity.former.keys()
     return replace(entry, origins=entry.origins and entry.origins | dict.fromkeys(own, purge.rank))
 
 
@@ -125,9 +128,10 @@ def _has_old_rows(
 ) -> bool:
     name, origins, rank = entry.name.lower(), entry.origins or {}, purge.rank
     earlier = {key for key, read_at in origins.items() if read_at < rank}
+    earlier -= {key for key, (_, stamp) in stamps_among(origins).items() if stamp not in earlier}
     return name != purge.table.lower() and (
         origins.get(origin_key(purge.table), rank) != rank
-        or identity.is_among(earlier.union(map(id_key, ids_among(origins) - identity.ids)))
+        or identity.is_among(earlier)
         or any(origins.get(origin_key(quoting), rank) < rank for quoting in QUOTING)
         or name in suspects
         or not origins.keys().isdisjoint(map(origin_key, suspects))

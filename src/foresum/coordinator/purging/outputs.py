@@ -7,6 +7,7 @@ Neither that nor its absence counts until a worker has shown that it has the fol
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -59,8 +60,10 @@ class Outputs:
         copies, written = await self.archive.copies(), [j.output for j in jobs if j.output]
         paths = {output.path for output in written}.union(last.outputs if last else ())
         view = self.store.mirror.records
-        sources = {mark for name in (purge.table, *QUOTING) for mark in Identity(view, name).marks}
-        ids = {c.id for c in copies if c.table in sources}
+        sources, marks = [Identity(view, n) for n in (purge.table, *QUOTING)], defaultdict(set)
+        for copy in copies:
+            marks[copy.id].add(copy.table)
+        ids = {id for id, own in marks.items() if any(each.is_among(own) for each in sources)}
         ids |= {id_of_copy(output.token) for output in written}
         if last:
             ids |= await self.archive.suspects(last, copies) & {c.id for c in copies}

@@ -8,19 +8,30 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from foresum.coordinator.access import identity
+from foresum.coordinator.access import identity, tenures
 from foresum.coordinator.access.guards import guard_after, left_behind
 from foresum.coordinator.access.rules import Access, made_from, may_change, seen_in
 from foresum.coordinator.catalog import quotas, receipts
 from foresum.coordinator.catalog.receipts import Call
-from foresum.coordinator.jobs.purged_jobs import earliest, origins_of
+from foresum.coordinator.jobs.purged_jobs import origins_of
 from foresum.coordinator.jobs.rules import JOB
 from foresum.coordinator.writes import sources as bounded
 from foresum.ledger import Change as Commit
 from foresum.ledger import Record, keys_under, revision_of
 from foresum.ledger import View as Records
 from foresum.model.catalog.access import UNCOMMITTED, Caller, Grants, Guard, Seen, Source
-from foresum.model.catalog.entry import RENAMED, TABLES, Entry, View, former_key, grants_key, key_of
+from foresum.model.catalog.entry import (
+    RENAMED,
+    RIGHTS,
+    TABLES,
+    TENURES,
+    Entry,
+    View,
+    former_key,
+    grants_key,
+    key_of,
+    tenure_key,
+)
 from foresum.model.catalog.schemas import SCHEMAS, Schema, is_reserved, key_above, schema_key
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Denied, Fenced, NotFound, QueryError, Refused, TableError
@@ -96,6 +107,7 @@ class Draft:
         """Of each name that it writes, in lower case."""
         self.sources: dict[str, int] = {}
         """Its jobs, and the marks of the tables whose guards it has gone by, at their revisions."""
+        self.rights = revision_of(self._records, RIGHTS)
         self.schema_names: set[str] = set()
         """Of those that it changes, as in `Change.dated`."""
         self._shows = defaultdict[str, list[Seen]](list)
@@ -163,14 +175,16 @@ class Draft:
         private = self._private_sources(job)
         is_private = bool(private) or not caller.is_everyone
         guard = guard_after(old, blank, caller.user, is_private, identity.id_made_by(job))
-        sources = made_from(name, job, private)
+        sources = made_from(self.view, name, job, private)
         if old and old.guard.id == guard.id:
             sources, grants = self.access.grants_to_keep(old, job)
             self.view.write(grants_key(name), Grants.of(guard.id, grants))
         birth = f"{job.id} {job.submitted}"
         new = replace(blank, version=old.version + 1 if old else 1, guard=guard, birth=birth)
         self._shows[name.lower()] = _seen(job)
-        self._put(name, self._with_sources(new, sources, job.origins, job), "whole")
+        self._put(
+            name, self._with_sources(new, sources, tenures.of_rows(job.origins), job), "whole"
+        )
 
     def require_editable(self, old: Entry, job: Job) -> None:
         """Whoever may read the table must have been able to read all that goes into it."""
@@ -182,8 +196,8 @@ class Draft:
             )
 
     def edit(self, old: Entry, new: Entry, job: Job) -> None:
-        sources = made_from(old.name, job, self._private_sources(job), old.made_from)
-        origins = earliest(*(old.origins or {}).items(), *job.origins.items())
+        sources = made_from(self.view, old.name, job, self._private_sources(job), old.made_from)
+        origins = tenures.merged(old.origins or {}, tenures.of_rows(job.origins))
         self._show(old.name, old, _seen(job))
         new = self._with_sources(replace(new, version=old.version + 1), sources, origins, job)
         self._put(old.name, new, "rows")
@@ -210,7 +224,8 @@ class Draft:
         if new.view:
             self._require_no_circle(new.name, new.view)
         else:
-            new = replace(new, origins=origins_of(self.view.base, {old.name: old}, makes=True))
+            origins = origins_of(self.view.base, {old.name: old}, makes=True, is_renamed=True)
+            new = replace(new, origins=origins)
         id, record = identity.id_of(old.name, old.guard), self.view.get(grants_key(old.name))
         new = replace(new, guard=replace(old.guard, id=id), birth=old.birth or id)
         grants = decode(record.value, Grants) if record else None
@@ -270,7 +285,7 @@ class Draft:
         """A table's grants are written only with its entry, so they need not be expected."""
         read, written = self.view.read, self.view.written
         keys = {*map(key_of, self.reach), *map(key_above, self.reach), *written}
-        keys = {key for key in keys if key in read and key.startswith((TABLES, SCHEMAS))}
+        keys = {key for key in keys if key in read and key.startswith((TABLES, SCHEMAS, TENURES))}
         expect = {key: record.revision if (record := read[key]) else 0 for key in keys}
         put = {key: value for key, value in written.items() if value}
         changed = list(filter(self.has_changed, self.reach))
@@ -295,8 +310,12 @@ class Draft:
         self.reach[name.lower()] = "whole" if self.reach.get(name.lower()) == "whole" else reach
 
     def _note_names(self, id: str, old: Entry, name: str) -> None:
-        had = dict.fromkeys((*identity.names_had(self.view, id), old.name.lower()))
-        self.view.write(RENAMED + id, [*(each for each in had if each != name), name])
+        had = {held.name: held for held in identity.names_held(self.view, id)}
+        for each in old.name.lower(), name:
+            now = tenures.current(self.view, each)
+            had[each] = had.pop(each, identity.Held(each, now))._replace(last=now)
+        self.view.write(RENAMED + id, list(had.values()))
+        self.view.write(tenure_key(old.name), had[old.name.lower()].last + 1)
         if identity.is_known_by_name(old):
             former = {old.name.lower(), *identity.former_names(self.view, old.name)}
             former.update(identity.former_names(self.view, name))
@@ -307,7 +326,8 @@ class Draft:
     ) -> Entry:
         if not self._hidden:  # which may have read tables that only the transaction has
             drafted = filter(None, map(self.entry, self.reach))
-            origins = bounded.origins(self.view.base, origins, drafted)
+            origins = bounded.origins(self.view.base, origins, drafted, self.view.written)
+            sources = bounded.without_ended_ids(self.view, sources)
         sources = bounded.made_from(self.view.base, sources, job)
         return replace(new, made_from=sources, origins=origins)
 

@@ -36,7 +36,7 @@ from foresum.ledger import View as Records
 from foresum.ledger import fits, require_fit, revision_of
 from foresum.ledger.batcher import MOST_KEYS
 from foresum.model.catalog.access import Caller, Step, Uncommitted
-from foresum.model.catalog.entry import Entry, is_name
+from foresum.model.catalog.entry import RIGHTS, Entry, is_name
 from foresum.model.catalog.purge import PURGE_BEGUN
 from foresum.model.catalog.schemas import Schema, key_above
 from foresum.model.codec import decode, encode
@@ -246,11 +246,11 @@ class Drafting:
         if max(len(whole.expect), len(whole.put) + len(whole.delete)) > MOST_KEYS:
             raise Refused("one commit cannot make so many changes. Commit fewer at a time")
         sources = draft.sources
-        if len(whole.expect | sources) > MOST_KEYS:  # one key then stands for all the jobs
+        if len(whole.expect | sources) > MOST_KEYS:  # two keys then stand for all that is left out
             marks = {key: at for key, at in sources.items() if not key.startswith(rules.JOB)}
-            sources = {PURGE_BEGUN: revision_of(view, PURGE_BEGUN)} | marks
+            sources = {PURGE_BEGUN: revision_of(view, PURGE_BEGUN), RIGHTS: draft.rights} | marks
         more = [key for key in sources if key not in whole.expect]
-        kept = sources.keys() - more[MOST_KEYS + 1 - len(whole.expect) :]
+        kept = sources.keys() - more[MOST_KEYS + 2 - len(whole.expect) :]
         return commit._replace(expect=commit.expect | {key: sources[key] for key in kept})
 
     def _record_of(self, draft: Draft, step: Step) -> tuple[tuple[str, bytes], ...]:

@@ -26,6 +26,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.coordinator.access.identity import id_of
+from foresum.coordinator.access.tenures import merged
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
@@ -96,7 +97,8 @@ def adopting(view: View, jobs: Iterable[Job], tables: Iterable[Entry | None]) ->
             expect[key], old = view[key].revision, known(path)
             names = frozenset((job.makes.name.lower(), *(old.tables if old else ())))
             new = Folder(path, job.unloads.volume, names, staging.workers)
-            origins = frozenset(job.origins).union(old.origins or () if old else ())
+            earlier = dict.fromkeys(old.origins or () if old else (), 0.0)
+            origins = frozenset(merged(job.origins, earlier))
             folders[folder_key(path)] = replace(new, ids=old.ids if old else (), origins=origins)
     for entry in filter(None, tables):
         for old in filter(None, map(known, entry.folders)):

@@ -11,6 +11,8 @@ EVERYONE = "everyone"
 """The group that every caller is in."""
 UNCOMMITTED = "uncommitted"
 """The id of the guard of a table that only one connection sees."""
+ENDED = "ended"
+"""In place of the id of a source that is gone."""
 WITHHELD = "those who may read all its columns are told why"
 NO_SOURCE = "(withheld)"
 """In place of a source, which is a path and so may tell of any column."""
@@ -110,6 +112,8 @@ class Source(NamedTuple):
     column: str
     renames: int = 0
     """As in its guard. With another count, the name may be another column's."""
+    id: str = ""
+    """Its table's, or `ENDED`. Earlier releases kept none. Each name that it has had is listed."""
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):

@@ -16,6 +16,9 @@ TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
 TOMBSTONES, RETIRED = "catalog/closed/", "catalog/retired/"
 FORMER_NAMES, RENAMED = "catalog/former/", "catalog/renamed/"
 """The second has, by id, the names that a table has had: see `coordinator.access.identity`."""
+TENURES = "catalog/tenures/"
+RIGHTS = "cluster/rights"
+"""It is written with each grant and revoke, and when a table turns private or shared."""
 UNWITNESSED = "?"
 """In `SourceState.lost`, in place of a disk: the file has vanished, and nobody saw it deleted."""
 Follow = Literal["watched", "announced"]
@@ -51,6 +54,11 @@ def closed_key_by_name(name: str, guard: Guard) -> str:
 def retired_key(name: str) -> str:
     """It is written only together with the table's entry."""
     return RETIRED + key_of(name).removeprefix(TABLES)
+
+
+def tenure_key(name: str) -> str:
+    """It is written when a table is renamed away from that name."""
+    return TENURES + key_of(name).removeprefix(TABLES)
 
 
 def former_key(name: str) -> str:

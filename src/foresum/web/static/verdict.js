@@ -6,12 +6,15 @@ import { isPlan, isWrite, verbOf } from "./format.js";
 
 const GRADES = { estimate: "Estimate", ready: "Ready", exact: "Exact" };
 const EDITS = { insert: "inserted", delete: "deleted", truncate: "deleted" };
+const IN_TRANSACTION =
+  "It counts only if its Postgres transaction commits, which this job does not show.";
 const GOING_ON = "Going on to the exact answer.";
 
 /** `snapshot` is the one in the table, and `ready` the first ready one. Either may be missing. */
-export function showVerdict({ request, progress, now }, snapshot, ready, isBroken) {
+export function showVerdict({ request, progress, now, uncommitted }, snapshot, ready, isBroken) {
   const isRunning = progress.state === "running";
-  const [colour, grade, words] = (isWrite(request) ? ofWrite : ofQuery)(request, progress, snapshot);
+  const verdict = isWrite(request) ? ofWrite : ofQuery;
+  const [colour, grade, words] = verdict(request, progress, snapshot, uncommitted);
   $("answer").dataset.grade = $("grade").dataset.grade = colour;
   say($("grade"), isRunning && !snapshot && progress.awaits === "turn" ? "In line" : grade);
   say($("meaning"), words);
@@ -53,9 +56,10 @@ function ofQuery(request, { state }, snapshot) {
 }
 
 /** A write takes effect only when it is exact, whatever its early rows look like. */
-function ofWrite(request, { state }, snapshot) {
+function ofWrite(request, { state }, snapshot, isUncommitted) {
   const colour = snapshot && !snapshot.exact ? "estimate" : (snapshot?.grade ?? "none");
   if (state === "exact" || snapshot?.exact) {
+    if (isUncommitted && verbOf(request) !== "copy") return [colour, "Staged", IN_TRANSACTION];
     const [edit, rows] = [EDITS[verbOf(request)], snapshot?.columns[0]?.values[0]];
     const words = edit && rows >= 0 ? `${plural(rows, "row")} ${edit}.` : "It has taken effect.";
     return [colour, "Done", words];

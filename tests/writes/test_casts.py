@@ -1,5 +1,6 @@
 """Every write over Postgres stores Postgres's values, or is refused."""
 
+from contextlib import suppress
 from decimal import Decimal
 
 import pytest
@@ -124,3 +125,11 @@ def test_extract_is_a_numeric_in_a_view_that_is_rewritten(pg):
     )
     pg.execute("CREATE VIEW w AS SELECT * FROM v ORDER BY s DESC")
     assert pg.execute("SELECT round(s / 60), round(m / 4) FROM w").fetchall() == [(3, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cast to text is not checked")
+def test_a_long_mean_keeps_its_digits_as_text_or_is_refused(pg):
+    pg.execute("CREATE TABLE s AS SELECT 1799601781770039301 AS n; CREATE TABLE t (x text)")
+    with suppress(errors.FeatureNotSupported):
+        pg.execute("INSERT INTO t SELECT round(avg(n) OVER () * 0.5) FROM s")
+        assert column(pg, "SELECT x FROM t") == ["899800890885019651"]

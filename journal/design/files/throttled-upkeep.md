@@ -14,4 +14,7 @@ The wrong guess was that a full process has a late loop. Threads give up the int
 
 Builds also give way to refreshes, since a table with no samples is only slower, and one without its file is stale. One build always runs.
 
-Left open: a refresh of a tiny table costs the front about 0.1 s on that machine, so 600 take over a minute. A job's own table goes first meanwhile.
+With that, 400 tables caught up in 22 to 34 s. 1,200 on three coordinators took 107 s, and queries of tables that were still in line took 1 to 6 s.
+One job was adopted meanwhile, so some coordinator may once have looked unfit. That was not traced.
+
+Left open: a refresh of a tiny table costs the front up to 0.1 s on that machine, so a coordinator takes only about twelve a second.

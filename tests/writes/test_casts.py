@@ -1,7 +1,7 @@
 """Every write over Postgres stores Postgres's values, or is refused."""
 
 from contextlib import suppress
-from decimal import Decimal
+from decimal import ROUND_HALF_UP, Decimal
 
 import pytest
 from psycopg import errors
@@ -49,6 +49,24 @@ def test_each_form_has_postgress_casts(pg, kind, rows, values, due):
     pg.execute(f"CREATE TABLE t (x {kind})")
     pg.execute(f"INSERT INTO t {rows}", values or None)
     assert list(map(str, column(pg, "SELECT x FROM t ORDER BY x"))) == list(map(str, due))
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "CREATE TABLE t (k int, x numeric(20, 2)); INSERT INTO t SELECT k, sum(n) / 1e6",
+        "CREATE TABLE t AS SELECT k, (sum(n) / 1e6)::numeric(20, 2) AS x",
+    ],
+)
+def test_a_total_is_rounded_once(pg, write):
+    wholes = [0, 1, 99_999, 1_234_567, 1_234_567_890, 159_901_657_987, -1_234_567_890]
+    micros = [x * 10**6 + part for x in wholes for part in (124_900, 125_000, 285_000, 995_000)]
+    micros += [1_234_567_890_124_996, -1_234_567_890_124_996]
+    pg.execute("CREATE TABLE s (k int, n bigint)")
+    pg.execute(f"INSERT INTO s VALUES {', '.join(map(str, enumerate(micros)))}")
+    pg.execute(f"{write} FROM s GROUP BY k")
+    due = [Decimal(n).scaleb(-6).quantize(Decimal("0.01"), ROUND_HALF_UP) for n in micros]
+    assert column(pg, "SELECT x FROM t ORDER BY k") == due
 
 
 def test_a_query_that_does_not_fit_is_refused(pg):

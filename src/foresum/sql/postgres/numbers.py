@@ -216,7 +216,8 @@ def _cast(reading: Reading, node: Node) -> Node | None:
 def _to_places(reading: Reading, cast: Node, places: int) -> Node | None:
     """Past its 15th digit, DuckDB would show a DOUBLE's binary fraction.
 
-    A value that may be estimated is cast by its text only if it has so many places.
+    A value that may be estimated is cast by its text only if it has so many places. A `numeric`
+    is first cut to 15 digits only if eight of them are spare, as that may carry it up to a tie.
     """
     if text := written_long(reading, child := cast["child"]):
         return cast | {"child": text}
@@ -227,7 +228,8 @@ def _to_places(reading: Reading, cast: Node, places: int) -> Node | None:
         return cast | {"child": reading.write(nudged, child)}
     shown = _FIFTEEN_DIGITS
     if kind_of(reading, child) != Kind.FLOAT:
-        shown = f"CASE WHEN abs(_0) < 1e14 THEN {shown} ELSE CAST(_0 AS VARCHAR) END"
+        size, whole = (7 - places, nudged) if places <= FEW_PLACES else (14, "_0")
+        shown = f"CASE WHEN abs(_0) < 1e{size} THEN {shown} ELSE CAST({whole} AS VARCHAR) END"
     return cast | {"child": reading.write(shown, child)}
 
 

@@ -61,6 +61,25 @@ def test_rows_lie_on_postgress_side_of_their_mean(server, pg, sql, x):
 
 
 @pytest.mark.parametrize(
+    "means",
+    [
+        "({} ORDER BY 2 DESC, 1 LIMIT 1) z WHERE true",
+        "(SELECT * FROM ({}) y ORDER BY 2 DESC, 1 LIMIT 1) z WHERE true",
+        "(SELECT DISTINCT ON (2) * FROM ({}) y ORDER BY 2, 1) z WHERE true",
+        "(SELECT DISTINCT avg(id % 2) AS m FROM pg_means GROUP BY k) z WHERE true",
+        "(SELECT * FROM (SELECT avg(id % 2) m FROM pg_means GROUP BY k) y GROUP BY 1) z WHERE true",
+        "({0}) z JOIN ({0}) y USING (m) WHERE true",
+        "({}) z WHERE row_to_json(z)::text NOT LIKE '%.5%'",
+    ],
+)
+def test_a_mean_that_is_also_read_by_its_place_keeps_its_fraction(server, pg, means):
+    groups = "SELECT k, avg(id % 2) AS m FROM pg_means WHERE k % 5 IN (2, 3) GROUP BY 1"
+    total = "sum(z.k)" if "{" in means else "0"
+    asked = f"SELECT count(*), {total} FROM pg_means t, {means.format(groups)} AND t.id < z.m"
+    assert pg.execute(asked).fetchall() == server.execute(asked).fetchall()
+
+
+@pytest.mark.parametrize(
     "sql",
     [
         "SELECT avg(ns) FROM pg_means_late",

@@ -9,13 +9,14 @@ from collections.abc import Iterator
 
 from foresum.model.sql.types import INTEGERS, decimal_scale
 from foresum.sql.postgres.binding import is_constant
-from foresum.sql.postgres.origins import Source, Stored
+from foresum.sql.postgres.origins import Columns, Source, Stored
 from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, operands
 from foresum.sql.postgres.statistics import called
-from foresum.sql.syntax.parse import Node, walk
+from foresum.sql.syntax.parse import Node, table_key, walk
 
 PLACES = 16
 """Postgres keeps so many digits of a quotient at least. They leave 22 for the whole part."""
+UNGROUPED = "STANDARD_HANDLING"
 _UNROOMY = "HUGEINT", "UHUGEINT", "DECIMAL(38,0)"
 _TOTAL, _COUNT = "_m[1]", "_m[2]"
 _TEN_TO = "CAST('1' || repeat('0', {}) AS HUGEINT)".format
@@ -85,10 +86,11 @@ def _compared_with(reading: Reading, value: Node, seen: set[int]) -> Iterator[No
         return
     seen.add(id(value))
     outer = next(reading.above(value))
+    is_item = any(value is item for item in outer.get("select_list", ()))
     if form_of(outer) in COMPARISONS:
         first, *rest = operands(outer)
         yield from rest if first is value else [first]
-    elif not any(value is item for item in outer.get("select_list", ())):
+    elif not (is_item and _is_read_by_name(reading, value)):
         yield None
     elif (around := next(reading.above(outer), {})).get("subquery_type") == "SCALAR":
         yield from _compared_with(reading, around, seen)
@@ -97,6 +99,31 @@ def _compared_with(reading: Reading, value: Node, seen: set[int]) -> Iterator[No
     else:
         for column in reading.columns_from.get(id(value), ()):
             yield from _compared_with(reading, column, seen)
+
+
+def _is_read_by_name(reading: Reading, item: Node) -> bool:
+    """Whether only columns that name it can read it, as `ORDER BY 2` or a whole row would not."""
+    origins, nodes = reading.origins, list(walk(reading.query))
+    items = {id(each) for node in nodes for each in node.get("select_list", ())}
+
+    def has_item(columns: Columns) -> bool:
+        return any(source is item for _, sources in columns for source in sources)
+
+    def is_plain(node: Node) -> bool:
+        if "select_list" in node and has_item(origins.columns(node)):
+            is_own = any(each is item for each in node["select_list"])
+            is_grouped = node["group_expressions"] or node["aggregate_handling"] != UNGROUPED
+            is_cut = all(each["type"] == "LIMIT_MODIFIER" for each in node["modifiers"])
+            return is_cut and (is_own or not is_grouped)
+        if node.get("class") == "STAR":
+            return id(node) in items and not node["columns"]
+        if "using_columns" in node:
+            keys = set(map(table_key, node["using_columns"]))
+            sides = origins.joined(node["left"]) + origins.joined(node["right"])
+            return not has_item([x for x in sides if x[0] in keys or node["ref_type"] == "NATURAL"])
+        return "column_names" not in node or not origins.is_row(node)
+
+    return all(map(is_plain, nodes))
 
 
 def _is_handed_on(reading: Reading, item: Node) -> bool:

@@ -62,7 +62,7 @@ def test_an_old_table_learns_of_it(engine, tmp_path, monkeypatch):
         save(tmp_path / f"{n}.parquet", keys)
     with monkeypatch.context() as patch:
         patch.setattr(indexes, "named_range", lambda _: ("", range(0)))
-        old = add(engine, tmp_path)
+        old = add(engine, tmp_path, accept_duplicates=True)
     table = upgraded(engine, old)
     assert ask(engine, table, "SELECT count(store) FROM t") == [(12,)]
     assert not keeps_samples(old, table)

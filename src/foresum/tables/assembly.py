@@ -173,7 +173,9 @@ class Survey:
         hashed = {path: old for path in logged if (old := self._old.get(path))}
         suspects = sorted(self._suspects.intersection(paths))
         order = Inspect(paths, *facts, emptied=emptied, hashed=hashed, suspects=suspects)
-        return replace(order, digested=sorted(self._merged.intersection(paths)))
+        known = (self._old[path] for path in paths if path in self._old)
+        counted = {c.path: c.fingerprint for c in known if is_conclusive(c.path, c.size)}
+        return replace(order, digested=sorted(self._merged.intersection(paths)), counted=counted)
 
     @property
     def outlived(self) -> set[str]:

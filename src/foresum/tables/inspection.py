@@ -105,6 +105,8 @@ class Inspect(Struct, frozen=True):
     """The files that may be duplicates. Each is both outlined and read whole."""
     digested: list[str] = []
     """The large Parquet files that may be merged from others. Each has its rows digested too."""
+    counted: dict[str, str] = {}
+    """By path, the fingerprint of a small file that counts. Its rows need no second digest."""
 
     def puts_off(self, path: str, size: int) -> bool:
         may_wait = self.may_put_off and path not in self.suspects
@@ -200,7 +202,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path, loan: Loan | None = No
                         else jsonl.examine(*facts)
                     )
                     _refuse_error_records(path, shape, stated)
-                if order.is_hashed and not order.declared and (form != "parquet" or own.is_decoded):
+                is_new = order.is_hashed and order.counted.get(path) != fingerprint
+                if is_new and not order.declared and (form != "parquet" or own.is_decoded):
                     digests[path] = digest_of_rows(engine, local, form, shape)
                 deletes = order.logged[path].deletes if order.declared else ()
                 sums[path] = with_deletes(own.sums(), checksums(deletes, order.hashed.get(path)))

@@ -74,6 +74,23 @@ def test_no_statement_sees_what_came_after_the_first(db, pg, using, last):
     pg.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_a_table_is_checked_through_its_renames(db, pg, is_changed):
+    make(db)
+    pg.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    assert value(pg, "SELECT count(*) FROM t") == 1
+    run(db, f"INSERT INTO {'t' if is_changed else 'u'} VALUES (3)")
+    pg.execute("ALTER TABLE t RENAME TO older")
+    pg.execute("ALTER TABLE older RENAME TO oldest")
+    if is_changed:
+        with pytest.raises(errors.SerializationFailure, match="t has changed"):
+            pg.execute("SELECT count(*) FROM oldest")
+    else:
+        assert value(pg, "SELECT count(*) FROM oldest") == 1
+    pg.execute("COMMIT")
+    assert value(pg, f"SELECT count(*) FROM {'t' if is_changed else 'oldest'}") == 1 + is_changed
+
+
 def test_a_skew_of_writes_is_refused(db, pg):
     make(db)
     pg.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")

@@ -28,14 +28,19 @@ def version_of(entry: Entry | None) -> str:
 
 
 def versions_pinned(caller: Caller, entries: Mapping[str, Entry], stored: Stored) -> dict[str, str]:
-    """A table that the transaction has written counts by the version beneath those writes."""
+    """A table that the transaction has written counts by the version beneath those writes, and
+    one that it has renamed by those of its former names too."""
     held = caller.uncommitted or Uncommitted()
     own = {name.lower() for step in held.lasting for name in step.change.names}
-    return {
+    versions = {
         name: version_of(stored(name) if name in own else entry)
         for name, entry in ((name.lower(), entry) for name, entry in entries.items())
         if not (is_given(name) or name in held.temporary)
     }
+    for change in (step.change for step in reversed(held.lasting)):
+        if change.verb == "rename" and change.to.lower() in versions:
+            versions[change.name.lower()] = version_of(stored(change.name))
+    return versions
 
 
 def versions_read(job: Job, stored: Stored) -> dict[str, str]:

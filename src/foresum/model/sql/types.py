@@ -28,5 +28,6 @@ def in_byte_order(sql: str, kind: str) -> str:
 
 
 def decimal_scale(kind: str) -> int:
-    """The digits after the point in a type of exact numbers."""
-    return int(kind.rstrip(")").partition(",")[2] or 0)
+    """The digits after the point in a type of exact numbers. A map or a struct has none."""
+    scale = kind.partition(")")[0].partition(",")[2].strip()
+    return int(scale) if kind.count("(") == 1 and scale.isdecimal() else 0

@@ -370,11 +370,12 @@ def test_an_error_target_may_begin_with_its_point(pg):
         "b * 100000 / (n / 1000)::numeric(9, 4)",
         "select sum(b * 100000000) / count(*) from t",
         "select sum(b * 100000000) / 1.0 from t",
-        "select round(sum(b * 100000000) / 1e9) from t",
+        "select round((sum(b * 100000000) - 1) / 1e9) from t",
+        "select round(sum(b * 100000000) / 16e8) from t",
         "select floor(sum(b * 100000000) / 1e9) from t",
         "select floor((sum(b * 100000000) / 1e9)::numeric) from t",
         "select floor(sum(b * 100000000) / 1000 / 1000000) from t",
-        "select s::bigint from (select * from (select sum(b * 100000000) / 1e9 s from t) y) z",
+        "select s::bigint from (select * from (select sum(b * 100000000) / 16e8 s from t) y) z",
         "select floor(100.0 * sum(b * 100000000) / sum(b * 100000000)) from t",
         "select id from t where (b * 100000000 - 1) / 1e8 >= 10000000001",
         "select count(distinct (b * 100000000 + id) / 1e9) from t",
@@ -383,6 +384,17 @@ def test_an_error_target_may_begin_with_its_point(pg):
 def test_a_quotient_that_would_have_other_digits_is_refused(pg, line):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"15 digits.* a::float8 / b"):
         run(pg, line)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "select round(sum(b * 100000000) / 1e9) from t",
+        "select s::bigint from (select * from (select sum(b * 100000000) / 1e9 s from t) y) z",
+    ],
+)
+def test_a_total_that_is_rounded_far_from_a_tie_is_not(pg, line):
+    assert run(pg, line).fetchall() == [(1000000001,)]
 
 
 def test_one_that_is_a_float_or_a_total_is_not(pg):

@@ -69,6 +69,40 @@ def test_a_total_is_rounded_once(pg, write):
     assert column(pg, "SELECT x FROM t ORDER BY k") == due
 
 
+def test_a_long_total_is_made_whole_unless_it_is_near_a_tie(pg):
+    pg.execute("CREATE TABLE s (k int, ns bigint)")
+    pg.execute(
+        "INSERT INTO s VALUES (1, 15990165798774490), (2, -15990165499999000), "
+        "(3, 1700000000499999999)"
+    )
+    pg.execute("CREATE TABLE t (x bigint)")
+    pg.execute("INSERT INTO t SELECT sum(ns) / 1e9 FROM s WHERE k < 3 GROUP BY k")
+    assert column(pg, "SELECT x FROM t ORDER BY x") == [-15990165, 15990166]
+    assert column(pg, "SELECT round(sum(ns) / 1e9) FROM s WHERE k = 1") == [15990166]
+    for sql in (
+        "INSERT INTO t SELECT sum(ns) / 1e9 FROM s WHERE k = 3",
+        "INSERT INTO t SELECT sum(ns) / 1e9 * 1e9 FROM s WHERE k = 1",
+        "SELECT round(x), floor(x) FROM (SELECT sum(ns) / 1e9 AS x FROM s WHERE k = 1) q",
+    ):
+        with pytest.raises(errors.FeatureNotSupported, match="15 digits"):
+            pg.execute(sql)
+
+
+@pytest.mark.parametrize(
+    ("value", "due"),
+    [
+        ("{'a': 1, 'b': 'x'}", {"a": 1, "b": "x"}),
+        ("{'a': 1.5::DECIMAL(4, 1)}", {"a": 1.5}),
+        ("map {'a': 1}", [["a", 1]]),
+        ("[1.5::DECIMAL(4, 1)]", [Decimal("1.5")]),
+    ],
+)
+def test_a_type_with_a_comma_is_shown_and_copied(db, pg, value, due):
+    run(db, f"CREATE TABLE t AS SELECT {value} AS x")
+    pg.execute("INSERT INTO t SELECT * FROM t")
+    assert column(pg, "SELECT * FROM t") == [due, due]
+
+
 def test_a_query_that_does_not_fit_is_refused(pg):
     pg.execute("CREATE TABLE t (ts timestamp, b bytea)")
     for rows, why in (

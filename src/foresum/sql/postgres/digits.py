@@ -8,7 +8,7 @@ share of totals, such as a percentage, passes too. Neither may be *cut*, which s
 
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import pairwise
 
@@ -27,6 +27,8 @@ REFUSAL = (
     "A quotient of over 15 digits is not supported over Postgres. "
     "Write a::float8 / b to round it, or a // b to drop the fraction."
 )
+_NEAR_A_TIE = 2.0**-49
+"""More than a cast, a division and the nudge of `numbers` can move a quotient by."""
 _COUNTS = "count", "count_star", "row_number", "rank", "dense_rank"
 _CUTS = "floor", "ceil", "ceiling", "trunc", "-", "+", "%", "mod", "//"
 _SIZES: dict[str, Callable[[list[float]], float]] = {"*": math.prod, "least": min}
@@ -50,6 +52,9 @@ def checked_dividend(reading: Reading, quotient: Node) -> Node | None:
         test = f"abs(CAST(_0 AS DOUBLE)) >= {WHOLE:.16e} * {size} AND _1 <> 0"
     if _has_total(reading, dividend) and not is_cut(reading, quotient):
         test += f" AND {LARGE:.0e} * abs(CAST(_1 AS DOUBLE)) <= abs(CAST(_0 AS DOUBLE))"
+    elif is_unit_of_total(reading, dividend, divisor) and _is_only_rounded(reading, quotient):
+        size = "abs(CAST(_0 AS DOUBLE) / CAST(_1 AS DOUBLE))"
+        test += f" AND abs({size} - floor({size}) - 0.5) <= {size} * {_NEAR_A_TIE!r}"
     # Unlike `refusing`, it has only what a rollup may have, and is harmless if worked out early.
     failure = f"CAST(CASE WHEN {test} THEN {literal(REFUSAL)} ELSE '0' END AS TINYINT)"
     return reading.write(f"CASE WHEN {test} THEN {failure} ELSE _0 END", dividend, divisor)
@@ -76,6 +81,19 @@ def is_unit_of_total(reading: Reading, dividend: Node, divisor: Node) -> bool:
 
 def is_cut(reading: Reading, quotient: Node) -> bool:
     """Whether any use of it or of a copy makes a whole number, or takes leading digits away."""
+    return any(_cutting_uses(reading, quotient))
+
+
+def _is_only_rounded(reading: Reading, quotient: Node) -> bool:
+    """Whether each use that cuts it takes its nearest whole number, which only a tie can change."""
+    return not reading.is_view and all(
+        form_of(use) in ("CAST", "round")
+        and loose_shape(reading.origin(operands(use)[0])) == loose_shape(quotient)
+        for use in _cutting_uses(reading, quotient)
+    )
+
+
+def _cutting_uses(reading: Reading, quotient: Node) -> Iterator[Node]:
     shape, select = loose_shape(quotient), reading.select_of(quotient)
     due = [x for x in walk(select) if form_of(x) == "/" and loose_shape(x) == shape]
     seen = set[int]()
@@ -84,9 +102,8 @@ def is_cut(reading: Reading, quotient: Node) -> bool:
             if id(part) not in seen and "class" in part:
                 seen.add(id(part))
                 if _cuts(part):
-                    return True
+                    yield part
                 due += reading.columns_from.get(id(part), ())
-    return False
 
 
 def is_rounded_anyway(reading: Reading, value: Node) -> bool:

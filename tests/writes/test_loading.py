@@ -49,6 +49,13 @@ def test_a_bad_last_row_stores_none(db, pg):
     assert run(db, "FROM t") == []
 
 
+def test_a_number_too_large_for_a_real_is_not_stored_as_infinity(db, pg):
+    pg.execute("CREATE TABLE t (x real)")
+    with pytest.raises(errors.DataError):
+        pg.execute(f"INSERT INTO t VALUES {'(1), ' * 200}(-1e39)")
+    assert run(db, "FROM t") == []
+
+
 def test_to_sql_writes_a_frame_in_one_statement(cluster, db):
     frame = pd.DataFrame(
         {"values": range(2000), "spend": 0.1 + 0.2, "region": ["é'\n", None] * 1000}

@@ -34,6 +34,8 @@ _PLAIN = re.compile(
 _IS_NUMBER = re.compile(_NUMBER, re.I | re.A).fullmatch
 _TAKES_NUMBERS = re.compile(r"(?i)(?!interval).*int|dec|num|double|float|real|varchar|text").match
 _NESTED = re.compile(r".*\]|(STRUCT|MAP|UNION)\b.*", re.S).fullmatch
+_LARGEST = dict.fromkeys(("REAL", "FLOAT4"), Decimal("3.4e38"))
+"""As a text, a number past its range would be cast to infinity."""
 _QUERY_WORDS = {"select", "from", "table"}
 
 Row = list[list[Token]]
@@ -216,6 +218,8 @@ def _of_value(value: Argument | Decimal, stated: list[str], column: str) -> Cell
         value = Decimal(value.value)
     if isinstance(value, int | Decimal):
         stated = [] if stated in (["NUMERIC"], ["DECIMAL"]) else stated
+        if Decimal(value).copy_abs() > _LARGEST.get([*stated, column][0], Decimal("inf")):
+            return None
         text = f"{Decimal(value):f}" if value else f"{Decimal(value).copy_abs():f}"
         return (tuple(stated), text) if _TAKES_NUMBERS([*stated, column][0]) else None
     text, first = value.text if isinstance(value, Untyped) else value, [*stated, column][0]

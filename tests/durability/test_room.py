@@ -34,13 +34,13 @@ def test_the_room_is_what_a_majority_has(free_mb, most):
     assert room_of(*free_mb).free() == most * MB
 
 
-def expired(free, horizon=9, keys={}, running=()):  # noqa: B006
-    """Of five jobs that have 50 MB each, oldest first."""
+def expired(free, horizon=9, keys={}, running=(), mb=50):  # noqa: B006
+    """Of five jobs, oldest first."""
     view = {kind + id: Record(b"", int(id)) for id in IDS for kind in (rules.JOB, rules.PROGRESS)}
     view |= dict.fromkeys(keys, Record(b"", 9))
     jobs = {id: Status(job_of(id), Progress("only") if id in running else ENDED) for id in IDS}
     kept = Kept(view, jobs, {rules.JOB + id: [f"blob {id}"] for id in IDS} | keys, {})
-    sizes = {f"blob {id}": 50 * MB for id in IDS}
+    sizes = {f"blob {id}": mb * MB for id in IDS}
     return excess(kept, sizes, Limits(), horizon, free)
 
 
@@ -57,13 +57,19 @@ def test_no_job_is_lost_for_room_that_it_cannot_make():
     assert expired(WANTED_FREE - 1, keys={TABLES + "t": [f"blob {id}" for id in IDS]}) == []
 
 
+@pytest.mark.parametrize("free", [255 * MB, 450 * MB, WANTED_FREE - 1])
+def test_small_answers_outlast_a_stray_file_of_any_size(free):
+    assert expired(free, mb=2) == []
+
+
 def test_what_is_held_or_running_neither_expires_nor_counts_as_freed():
     assert expired(300 * MB, keys={LEASES + "0": []}, running="1") == ["2", "3", "4"]
     shared = {LEASES + "4": [], rules.JOB + "4": ["blob 0"]}
     assert expired(WANTED_FREE - 1, keys=shared) == ["0", "1"]
 
 
-async def test_a_short_disk_has_jobs_and_their_versions_go(start):
+async def test_a_short_disk_has_jobs_and_their_versions_go(start, monkeypatch):
+    monkeypatch.setattr("foresum.coordinator.jobs.excess.LEAST_GAIN", 1)  # a version has 9 bytes
     node = await start(kept_seconds=0)
     await node.jobs.submit("old", ANN, COUNT)
     await node.jobs.cancel("old")

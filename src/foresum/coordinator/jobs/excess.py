@@ -3,8 +3,8 @@
 They expire in the order in which the ledger says they ended. No wall clock is trusted. Those whose
 rows a connection holds are not counted.
 
-They also expire when the disks are short of room, but only if that ends the shortage. Otherwise
-something else has filled the disks, and every job would be lost for nothing.
+They also expire when the disks are short of room, but only if that frees much and ends the
+shortage. Otherwise something else has filled the disks, and every job would be lost for nothing.
 """
 
 from collections.abc import Iterator, Mapping
@@ -21,6 +21,7 @@ from foresum.model.messages.transactions import LEASES
 
 WANTED_FREE = 2 * RESERVE + (64 << 20)
 """The largest upload fits above the reserve."""
+LEAST_GAIN = 64 << 20
 
 
 class Kept(NamedTuple):
@@ -84,7 +85,8 @@ def excess(
 
 def _for_room(sizes: dict[str, int], free: float) -> list[str]:
     """The oldest of these, which are given newest first, up to the last that frees anything."""
-    if free + sum(sizes.values()) <= RESERVE:
+    gain = sum(sizes.values())
+    if gain < LEAST_GAIN or free + gain <= RESERVE:
         return []
     ids, count = list(reversed(sizes)), 0
     for number, id in enumerate(ids, 1):

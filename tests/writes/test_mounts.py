@@ -1,6 +1,7 @@
 """Nothing is written beneath the mount point of a volume that is away, not even the first table."""
 
 import asyncio
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -14,7 +15,7 @@ from foresum.ledger import Record
 from foresum.model.catalog.access import Caller
 from foresum.model.errors import TableError
 from foresum.model.unload import Destination, FindMount, OpenStaging
-from foresum.unload import volumes
+from foresum.unload import covered, volumes
 from foresum.unload.committing import close_staging, open_staging
 
 
@@ -139,3 +140,64 @@ def test_tables_are_moved_onto_a_volume_that_is_mounted_over_them(tmp_path, is_r
     words = [*apart, sys.executable, "-c", MOUNTING, out, str(is_running)]
     assert subprocess.call(words, cwd=Path(__file__).parents[2], timeout=300) == 0
     assert not any(out.iterdir())
+
+
+@pytest.fixture
+def moving(tmp_path):
+    """A table's file beneath a mount, its path on the mount, and what moves it."""
+    bare, place = tmp_path / "bare", tmp_path / "place"
+    original, target = bare / "_foresum/t/a.parquet", place / "_foresum/t/a.parquet"
+    for file in original, target:
+        file.parent.mkdir(parents=True)
+    original.write_bytes(b"all the rows")
+    held = os.open(bare, os.O_RDONLY)
+    yield original, target, lambda: covered.move(held, str(place), str(place))
+    os.close(held)
+
+
+@pytest.mark.parametrize("there", [b"", b"all the", b"all the rows"])
+def test_a_copy_that_was_cut_short_does_not_stand_for_its_original(moving, there):
+    original, target, move = moving
+    target.write_bytes(there)
+    move()
+    assert target.read_bytes() == b"all the rows" and not original.exists()
+
+
+def test_nothing_is_deleted_if_the_volume_has_other_bytes(moving):
+    original, target, move = moving
+    target.write_bytes(b"all the \0\0\0\0")
+    with pytest.raises(OSError, match=r"t/a\.parquet"):
+        move()
+    assert (original.read_bytes(), target.read_bytes()) == (b"all the rows", b"all the \0\0\0\0")
+
+
+SHOWING = """
+import os, subprocess, sys
+from foresum.unload import covered
+
+os.chdir(sys.argv[1])
+held, out, walk = os.open("out", os.O_RDONLY), os.path.abspath("out"), os.walk
+subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "other"], check=True)
+if sys.argv[2] == "overlay":
+    os.mkdir("other/upper"), os.mkdir("other/work")
+    layers = "lowerdir=out,upperdir=other/upper,workdir=other/work"
+    subprocess.run(["mount", "-t", "overlay", "-o", layers, "overlay", out], check=True)
+else:
+    subprocess.run(["mount", "--bind", "other", out], check=True)
+    os.walk = lambda *a, **k: subprocess.check_call(["umount", "-l", out]) or walk(*a, **k)
+covered.move(held, out, out)
+assert any(os.path.exists(f"{top}/_foresum/t/a.parquet") for top in ("out", "other"))
+"""
+
+
+@pytest.mark.parametrize("mount", ["overlay", "gone midway"])
+def test_a_file_is_not_taken_for_its_own_copy(tmp_path, mount):
+    apart = ["unshare", "--mount", "--propagation", "private"]
+    for name in "out/_foresum/t", "other":
+        (tmp_path / name).mkdir(parents=True)
+    layers = f"lowerdir={tmp_path}/out:{tmp_path}/other"
+    if subprocess.call([*apart, "mount", "-t", "overlay", "-o", layers, "overlay", tmp_path]):
+        pytest.skip("it needs root, and overlays")
+    (original := tmp_path / "out/_foresum/t/a.parquet").write_bytes(b"all the rows")
+    assert subprocess.call([*apart, sys.executable, "-c", SHOWING, tmp_path, mount]) == 0
+    assert mount != "overlay" or original.read_bytes() == b"all the rows"

@@ -136,6 +136,26 @@ def test_a_backup_copies_what_is_new_or_damaged_and_fails_for_a_lost_file(tmp_pa
             assert len(copies(tmp_path)) == left
 
 
+def test_pruning_spares_the_backups_in_other_folders_that_share_the_files(tmp_path):
+    place = str(tmp_path / "first/foresum-files")
+    first, second, third = tars = [tmp_path / day / "b.tar" for day in ("first", "second", "third")]
+    with started(tmp_path / "out") as (cluster, db):
+        for n, tar in enumerate(tars):
+            run(db, f"CREATE OR REPLACE TABLE t USING iceberg AS {days(n, n + 1)}")
+            tar.parent.mkdir()
+            operate.backup(cluster.config, tar, place)
+            assert operate.prune(tar, place) == 0
+    assert operate.prune(first) == 0
+    second.parent.rename(tmp_path / "away")
+    with pytest.raises(foresum.Error, match=f"{second.parent} is not there"):
+        operate.prune(third, place)
+    assert len(copies(first.parent)) == 3
+    second.parent.mkdir()
+    assert operate.prune(third, place) and len(copies(first.parent)) == 2
+    second.parent.rmdir()
+    assert operate.prune(third, place) == 0
+
+
 def test_a_client_that_has_seen_more_versions_than_a_restored_job_has_is_told(db):
     last = (job := db.submit("SELECT 1")).wait_exact(60).version
     assert list(job.snapshots(after=last)) == []
@@ -179,6 +199,7 @@ def test_tables_and_their_copies_may_be_in_s3(saved, tmp_path, monkeypatch):
             assert contents(db) == saved[1]
             operate.backup(cluster.config, tmp_path / "beside.tar")
             operate.backup(cluster.config, tmp_path / "apart.tar", "s3://lasting/copies")
+            assert operate.prune(folder / "other.tar", "s3://lasting/copies") == 0
         store.delete_dir("lasting/first")
         for name, out in ("beside.tar", tmp_path / "out"), ("apart.tar", "s3://lasting/second"):
             with started(out) as (cluster, db):

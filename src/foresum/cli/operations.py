@@ -27,7 +27,7 @@ with_files = click.option(
 @click.argument("file", type=click.Path(dir_okay=False, resolve_path=True, path_type=Path))
 @with_files
 @click.option("--no-files", is_flag=True, help="Only name the files of written tables.")
-@click.option("--prune", is_flag=True, help="Delete the files that no backup beside FILE needs.")
+@click.option("--prune", is_flag=True, help="Delete the tables' files that no backup needs.")
 @with_config
 def backup(config: Config, file: Path, files: str | None, no_files: bool, prune: bool) -> None:
     """Save the tables, jobs and snapshots of a running cluster to FILE."""

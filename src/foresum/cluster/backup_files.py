@@ -5,13 +5,16 @@ beside them. A backup lists the files that it has there, each with its digest. W
 check them. If they cannot reach that place, this process does, and the bytes pass a coordinator.
 
 Nothing there is deleted unless the operator asks, as a backup that needs it may have been moved.
+The backups of any other folder leave a note of that folder there, so that pruning asks them too.
 """
 
 import asyncio
 import fcntl
+import os
 import secrets
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import ExitStack, closing, contextmanager, suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,13 +35,14 @@ from foresum.model.messages.backup_files import (
 )
 from foresum.model.table import Table
 from foresum.model.unload import Destination, StagedFile
-from foresum.system import DRAFT, sync
+from foresum.system import DRAFT, drafted, sync
 from foresum.tables.stores import s3
 from foresum.unload import copies
+from foresum.unload.volumes import missing_mount
 
 GetBlob = Callable[[str], Awaitable[bytes | memoryview]]
 
-BESIDE, LOCK = "foresum-files", "lock"
+BESIDE, LOCK, NOTE = "foresum-files", "lock", "folder-"
 LANES, OWN_FILES = 16, 2
 """So many files are under way at once, and so many of those are in this process."""
 DIGEST_LENGTH = 32
@@ -75,21 +79,52 @@ def place_of(backup: Path, given: str) -> str:
 
 
 def copies_in(place: str) -> set[str]:
+    return {name for name in _listed(place) if name.find("-") == DIGEST_LENGTH}
+
+
+def _listed(place: str, start: str = "") -> set[str]:
     if s3.is_url(place):
-        names = {url.rpartition("/")[2] for url, *_ in s3.inside(place)}
-    else:
-        names = {path.name for path in Path(place).glob("*")}
-    return {name for name in names if name.find("-") == DIGEST_LENGTH}
+        return {url.rpartition("/")[2] for url, *_ in s3.inside(place, start)}
+    return {path.name for path in Path(place).glob(f"{start}*")}
 
 
 def names_in(dumped: Dumped) -> set[str]:
     return {copies.copy_name(path, digest) for path, digest in dumped.files.items()}
 
 
-def prune(place: str, needed: Set[str]) -> int:
-    for name in (spare := copies_in(place) - needed):
+def prune(place: str, needs_of: Callable[[Path], Set[str]]) -> int:
+    """`needs_of` gives the copies that a folder's backups need."""
+    needed = set(needs_of(home) if (home := _home_of(place)) else ())
+    idle = set[str]()
+    for name in _listed(place, NOTE):
+        note = f"{place}/{name}"
+        folder = os.fsdecode(s3.contents(note) if s3.is_url(note) else Path(note).read_bytes())
+        if not Path(folder).is_dir() or missing_mount(folder):
+            raise Error(
+                f"nothing is pruned, as {folder} is not there, and its backups had files in "
+                f"{place}. Put it back or, if they are gone for good, delete {note}"
+            )
+        needed |= (own := needs_of(Path(folder)))
+        if not own:
+            idle.add(name)
+    for name in (spare := copies_in(place) - needed) | idle:
         s3.delete(f"{place}/{name}") if s3.is_url(place) else Path(place, name).unlink()
     return len(spare)
+
+
+def _home_of(place: str) -> Path | None:
+    """The folder whose own place it is. That needs no note, so the two can be moved together."""
+    return Path(place).parent if Path(place).name == BESIDE and not s3.is_url(place) else None
+
+
+def _note(place: str, folder: Path) -> None:
+    path = os.fsencode(folder.resolve())
+    note = f"{place}/{NOTE}{sha256(path).hexdigest()[:16]}"
+    if s3.is_url(place):
+        s3.put(note, path)
+    elif folder != _home_of(place):
+        with drafted(Path(note), durable=True) as draft:
+            draft.write_bytes(path)
 
 
 class Carrier:
@@ -139,7 +174,7 @@ class Saver:
     """One backup's. Another that shares the folder waits until this is closed."""
 
     def __init__(self, backup: Path, given: str) -> None:
-        self.given = given
+        self.given, self._folder = given, backup.parent
         self._carrier = Carrier(place_of(backup, given))
         self._held, self._proof = ExitStack(), ""
         self._found: dict[str, list[str]] | None = None
@@ -155,6 +190,7 @@ class Saver:
             return
         if not s3.is_url(self.place):
             self._proof = self._held.enter_context(_locked(Path(self.place)))
+        _note(self.place, self._folder)
         self._found = {}
         for name in copies_in(self.place):
             digest, _, own = name.partition("-")

@@ -68,16 +68,19 @@ def backup(config: Config, path: Path, files: str | None = BESIDE) -> Dumped:
 
 
 def prune(path: Path, files: str = BESIDE) -> int:
-    """Delete the copies of tables' files that no backup in this one's folder needs."""
+    """Delete the copies of tables' files that no backup needs, in any folder that shares them."""
     try:
         with closing(saver := Saver(path, files)):
             if not backup_files.copies_in(saver.place):
                 return 0
             saver.open()
-            needed = set[str]().union(*map(_copies_for, path.parent.iterdir()))
-            return backup_files.prune(saver.place, needed)
+            return backup_files.prune(saver.place, _needs_of)
     except OSError as error:
         raise Error(f"cannot prune the files of backups: {error}") from error
+
+
+def _needs_of(folder: Path) -> set[str]:
+    return set[str]().union(*map(_copies_for, folder.iterdir()))
 
 
 def _copies_for(path: Path) -> set[str]:

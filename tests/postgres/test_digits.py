@@ -1,5 +1,6 @@
 """A power or a total in another unit has Postgres's value, or fails where digits would differ."""
 
+from contextlib import suppress
 from decimal import Decimal
 
 import psycopg
@@ -105,3 +106,16 @@ def test_a_total_that_is_shown_ranked_or_far_from_a_tie_keeps_its_plan():
     assert translate(Engine(), sql, (), types).sql == sql
     sql = "SELECT k FROM t GROUP BY 1 HAVING sum(i) / 1e6 > 50000000"
     assert "CASE" not in translate(Engine(), sql, (), types).sql
+
+
+@pytest.mark.xfail(reason="a total that is held as a short float is taken for that number")
+def test_a_totals_eighteenth_digit_is_kept_or_refused(pg):
+    sql = "SELECT (sum(x) / 1e9)::numeric(38, 9) FROM (VALUES (5100000000000000010)) v(x)"
+    with suppress(psycopg.errors.FeatureNotSupported):
+        assert pg.execute(sql).fetchone() == (Decimal("5100000000.00000001"),)
+
+
+@pytest.mark.xfail(reason="DuckDB cuts a time's seventh place, which Postgres rounds")
+def test_a_times_seventh_place_is_rounded(pg):
+    (found,) = pg.execute("SELECT '2026-03-01 00:00:00.1234567'::timestamp").fetchone()
+    assert found.microsecond == 123457

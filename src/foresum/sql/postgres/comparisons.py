@@ -3,6 +3,7 @@
 import math
 
 from foresum.model.sql.types import INTEGERS
+from foresum.sql.postgres.mixed import widened_fields
 from foresum.sql.postgres.origins import Stored
 from foresum.sql.postgres.reading import (
     COMPARISONS,
@@ -91,7 +92,8 @@ def _among_rows(reading: Reading, node: Node) -> Node | None:
     test = _in_order(sign, [f"struct_extract(_row, '{name}')" for name in names])
     tests = f"list_transform(coalesce(_{len(fields)}, []), lambda _row: {test})"
     either = f"list_reduce({tests}, lambda _any, _next: _any OR _next, false)"
-    return reading.write(either, *fields, ends, most=math.inf)
+    wide = widened_fields(reading, node)
+    return reading.write(either, *(wide.get(id(x), x) for x in fields), ends, most=math.inf)
 
 
 def _is_long_list(reading: Reading, sought: list[Node], *listed: list[Node]) -> bool:

@@ -10,6 +10,7 @@ from copy import deepcopy
 from foresum.model.sql.types import INTEGERS
 from foresum.sql.postgres.binding import is_constant
 from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.origins import Stored
 from foresum.sql.postgres.reading import (
     COMPARISONS,
     Reading,
@@ -108,6 +109,10 @@ def widen_sought(reading: Reading, node: Node) -> Node | None:
     value, call = node["child"], unnested(node)
     if call and any(map(reading.is_quoted, operands(call))):
         return None
+    if form_of(value) == "row":
+        is_equality = node["comparison_type"] == "COMPARE_EQUAL"  # `comparisons` has the others
+        wide = widened_fields(reading, node) if is_equality and not call else {}
+        return node | {"child": with_operands(value, wide)} if wide else None
     if reading.type_of(value) != "FLOAT":
         if not Kind.UNTYPED < kind_of(reading, value) < Kind.OTHER:
             return None
@@ -115,6 +120,19 @@ def widen_sought(reading: Reading, node: Node) -> Node | None:
         if {"FLOAT", "FLOAT[]"}.isdisjoint(map(reading.full_type_of, among)):
             return None
     return node | {"child": reading.write(_DOUBLE, value)}
+
+
+def widened_fields(reading: Reading, subquery: Node) -> dict[int, Node]:
+    """By its `id`, each number of a sought row that is a `real`, or is sought among them."""
+    fields, wide = operands(subquery["child"]), {}
+    for at, field in enumerate(fields if reading.may_have_reals else ()):
+        parts = [field, *reading.origins.among(subquery, at)]
+        parts = [x for x in parts if not reading.is_plain_number(x)]
+        types = [reading.type_of(x) for x in parts if isinstance(x, Stored)]
+        types += reading.types_apart([x for x in parts if not isinstance(x, Stored)])
+        if "FLOAT" in types and not reading.is_quoted(field):
+            wide[id(field)] = reading.write(_DOUBLE, field)
+    return wide
 
 
 RULES: dict[str, Rule] = dict.fromkeys((*COMPARISONS, *"+-*/"), _operator)

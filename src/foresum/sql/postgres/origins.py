@@ -51,14 +51,15 @@ class Origins:
             return self._first_column(node)
         return self._lookup(node) or [] if "column_names" in node else []
 
-    def among(self, subquery: Node) -> list[Source]:
+    def among(self, subquery: Node, at: int = 0) -> list[Source]:
         """What gives the values of an IN's subquery, as far back as can be told."""
 
         def ends(source: Source) -> list[Source]:
             before = [] if isinstance(source, Stored) else self.sources(source)
             return [end for each in before for end in ends(each)] or [source]
 
-        return [end for each in self._first_column(subquery) for end in ends(each)]
+        columns = self.columns(subquery["subquery"]["node"])[at : at + 1]
+        return [end for _, sources in columns for each in sources for end in ends(each)]
 
     def _first_column(self, subquery: Node) -> list[Source]:
         return [x for _, each in self.columns(subquery["subquery"]["node"])[:1] for x in each]

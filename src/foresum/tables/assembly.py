@@ -361,13 +361,16 @@ class Survey:
         found = list(merges.find(counted, gone, new, list(self._shapes)))
         if not self._previous:  # parts on another worker may be in a doubt that an add inherits
             found = [(m, own) for m, own in found if {*own[0].holders} <= {*m.holders}]
-        self.left_out += [merges.refusal(*each) for each in found]
+        waiting = [each for each in found if merges.can_wait(*each)]
+        self.left_out += [merges.refusal(*each) for each in waiting]
         if found and not self._previous:
             raise TableError(self.left_out[-1])
         marks = {part.id: merged.rows_digest for merged, parts in found for part in parts}
         for chunks in (kept, fresh) if found else ():
             chunks[:] = [replace(c, merged_into=marks.get(c.id, c.merged_into)) for c in chunks]
-        return {merged.path for merged, _ in found}
+        paths = {merged.path for merged, _ in waiting}
+        self.unsure += merges.doubled([c for c in kept + fresh if c.path not in paths])
+        return paths
 
     def _given_up(self, fresh: list[Chunk]) -> set[str]:
         """The paths left out that lose their old chunk, which can no longer be read anyway."""

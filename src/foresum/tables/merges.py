@@ -1,7 +1,8 @@
 """New files that have just the rows of several others of their partition, as after a compaction.
 
 Such a file is left out until all those parts have gone. They go one by one, so each is marked with
-the digest that it is a part of: see `row_digests`.
+the digest that it is a part of: see `row_digests`. Only a file that counts has replicas, so where
+parts have any, it counts once the first has gone, and the table is stale until the last has.
 """
 
 from collections import defaultdict
@@ -61,6 +62,24 @@ def find(
                 parts *= all(map(_has_one_original, parts))
             if parts := [part for part in parts if part.id not in absent]:
                 yield chunk, parts
+
+
+def can_wait(merged: Chunk, parts: Sequence[Chunk]) -> bool:
+    """Whether leaving it out takes no replicas from rows that are now only in it."""
+    are_all = sum(part.rows_digest for part in parts) % 2**64 == merged.rows_digest
+    return are_all or not any(part.replicas for part in parts)
+
+
+def doubled(chunks: Sequence[Chunk]) -> list[str]:
+    """Tells of the parts that count beside their merged file."""
+    parts = [chunk for chunk in chunks if chunk.merged_into]
+    paths = {chunk.rows_digest: chunk.path for chunk in chunks} if parts else {}
+    return [
+        f"the rows of {part.path} count twice, as {paths[part.merged_into]} has them too. "
+        "Delete the first, or refresh with `set_aside` for it"
+        for part in parts
+        if part.merged_into in paths
+    ]
 
 
 def _has_one_original(chunk: Chunk) -> bool:

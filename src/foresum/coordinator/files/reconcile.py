@@ -53,6 +53,7 @@ from foresum.tables import (
     ReadWhole,
     Survey,
     amending,
+    merges,
     replicas,
 )
 from foresum.tables.erased import digest
@@ -185,7 +186,9 @@ async def resurvey(
     left_out += outcome.told_lost(places) + denied
     unsure += _doubts(seen) + remedies.for_doubted(table, places)
     unsure += _told_untaken(places, seen, workers.live)
-    is_settling = not (left_out or unsure) and _is_settling(places, seen)
+    doubled = await asyncio.to_thread(merges.doubled, table.chunks) if table.is_local else []
+    unsure += [why for why in doubled if why not in found.unsure]
+    is_settling = not (left_out or unsure or doubled) and _is_settling(places, seen)
     gone, gained = basis.everything - after.everything, after.everything - basis.everything
     released = outcome.released(table).values()
     surveyed = Surveyed(
@@ -202,7 +205,7 @@ async def resurvey(
         released=[chunk for chunk, _ in released] + outcome.recalled(table),
     )
     is_confined = surveyed.problem and not (_doubts(seen) or _declared(seen) or places.lost)
-    confined = digest(surveyed.problem or "") if is_confined else 0
+    confined = digest(surveyed.problem or "") if is_confined and not doubled else 0
     return surveyed._replace(places=replace(places, confined=confined))
 
 

@@ -1,7 +1,10 @@
 """Holds a write up at one step of its commit, as a slow machine might, so a fault can be aimed.
 
 The folder that FORESUM_WAYPOINTS names has a file for each such write, which names the step. The
-write waits there until that file goes, and keeps touching another. None of its rules is changed.
+write waits there until that file goes, and keeps touching another.
+
+So that many can wait at one step, three of the product's rules are changed: an aimed write takes no
+table's turn and shares no commit, and no write takes a quota's turn.
 """
 
 import asyncio

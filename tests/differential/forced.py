@@ -77,11 +77,13 @@ FORCED = {
 }
 
 
-def _cluster(forced: Forced, has_cells: bool, uses: Path) -> foresum.LocalCluster:
+def _cluster(forced: Forced, seed: int, uses: Path) -> foresum.LocalCluster:
+    has_cells = lacks_packs = seed % 2 == 1
     planner = PlannerTuning(quick_scan=0, few_senders=2 if has_cells else 8)
     cells = CellTuning(2, 2, member_rows=500) if has_cells else CellTuning()
     paths = [str(Path(__file__).with_name("forcing")), os.environ.get("PYTHONPATH")]
     environment = {"PYTHONPATH": os.pathsep.join(filter(None, paths)), "FORESUM_USES": str(uses)}
+    environment["FORESUM_LACKS_PACKS"] = "1" * lacks_packs
     with patch.dict(os.environ, environment):
         return foresum.LocalCluster(
             workers=4 if has_cells else 2,
@@ -104,7 +106,7 @@ def _write(folder: Path, number: int, seed: int, is_uneven: bool) -> None:
 def run_round(
     name: str, seed: int, queries: int, is_uneven: bool = False
 ) -> tuple[Counter, list[str]]:
-    """Gives the counts of routes and uses, and the faults. Odd seeds have cells."""
+    """Gives the counts of routes and uses, and the faults. Odd seeds have cells, and lack packs."""
     forced, counts, faults = FORCED[name], Counter(), []
     asker, duck = Aimer(seed, forced.kinds), duckdb.connect(config={"threads": 1})
     dice = asker.rng
@@ -124,7 +126,7 @@ def run_round(
         (uses := folder / "uses").touch()
         for number in range(forced.files):
             _write(folder, number, seed, is_uneven)
-        with _cluster(forced, seed % 2 == 1, uses) as cluster, foresum.connect(cluster.url) as db:
+        with _cluster(forced, seed, uses) as cluster, foresum.connect(cluster.url) as db:
             table = db.add_table("shown", served, seed=seed).wait()
             check(lessons := min(LESSONS, queries // 3))
             table.wait()

@@ -82,10 +82,7 @@ def judge(db, duck, query: Query, error: float, chance: float) -> tuple[list[str
     """Gives the routes that it took, and any complaint."""
     with duck.cursor() as cursor:
         cursor.execute(f"SET TimeZone = {literal(query.time_zone)}")
-        try:
-            truth = cursor.sql(query.sql).to_arrow_table()
-        except duckdb.OutOfRangeException:  # its variance of an infinity, where ours is NaN
-            return ["unjudged"], ""
+        truth = cursor.sql(query.sql).to_arrow_table()
     options = {"error": error, "confidence": CONFIDENCE, "time_zone": query.time_zone}
     verifies = chance < VERIFIED
     try:

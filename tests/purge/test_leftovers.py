@@ -224,7 +224,8 @@ def test_an_absent_holders_files_are_looked_at_when_it_returns(
     name, (_, up, down) = f"t{is_pinned}{is_rewritten}", cluster.nodes
     put(up.folder / f"chunks/{name}/a.parquet", OTHERS)
     own = put(down.folder / f"chunks/{name}/b.parquet", OTHERS + [ERASED] * is_rewritten)
-    db.add_table(name, f"workers:{name}", pinned=bool(is_pinned), accept_duplicates=True).wait()
+    options = {"pinned": bool(is_pinned), "accept_duplicates": not is_rewritten}
+    db.add_table(name, f"workers:{name}", **options).wait()
     stop(db, down)
     if is_rewritten:
         put(own, OTHERS)

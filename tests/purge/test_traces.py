@@ -98,6 +98,15 @@ def test_the_audit_log_has_no_value_of_a_partition():
     assert records.of_ask(ask).detail == '{"remove":"u=?/n=?/*"}'
 
 
+def test_erased_rows_do_not_come_back_in_another_order(db, tmp_path):
+    (tmp_path / "a.csv").write_text("email,n\nzoe,1\nann,2\n")
+    db.add_table("reordered", tmp_path, samples=False).drop()
+    (tmp_path / "a.csv").write_text("email,n\nann,2\n")
+    purge(db, "reordered")
+    (tmp_path / "b.csv").write_text("email,n\nann,2\nzoe,1\n")
+    assert db.add_table("reordered", tmp_path, samples=False).info.rows == 1
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is not told which rows went")
 def test_erased_rows_come_back_among_others(db, tmp_path):
     (tmp_path / "a.csv").write_text("email,n\nzoe,1\nann,2\n")

@@ -10,6 +10,9 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.planner.composite.scripts import Question, refuse_doubts
 from tests.tables.rig import add, ask, table_of, types, write
+from tests.tables.test_refused_doubts import left_out
+
+PRICES = "id,x\n" + "".join(f"{n},123456\n" for n in range(60))
 
 
 def lines(*rows):
@@ -18,6 +21,10 @@ def lines(*rows):
 
 def column(*values):
     return "k,x\n" + "".join(f'{n},"{value}"\n' for n, value in enumerate(values))
+
+
+def events(*values):
+    return lines(*({"x": [{"value": {"n": value}}]} for value in values))
 
 
 def refusal(table, sql):
@@ -61,6 +68,36 @@ def test_the_refusal_names_what_settles_it(engine, tmp_path, suffix, texts, plac
     assert told in refusal(table, f"SELECT max({place}) FROM t")
     assert not refusal(table, f"SELECT {place}, count(*) FROM t GROUP BY 1 ORDER BY 2")
     assert "is read as text" in str(table.layout.notes)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "sound", "doubtful", "place", "told", "had_numbers"),
+    [
+        ("csv", PRICES, "id,x\n1,-\n2,5\n", "x", "`nulls`", True),
+        ("csv", PRICES, "id,x\n1,None\n", "x", "`nulls`", True),
+        ("csv", PRICES, "id,x\n1,#DIV/0!\n2,5\n", "x", "`nulls`", True),
+        ("jsonl", '{"x":1}', '{"x":2}\n{"x":"NA"}', "x", "`nulls`", True),
+        ("jsonl", '{"x":{"y":1}}', '{"x":{"y":"NA"}}', "x.y", "`nulls`", True),
+        ("jsonl", '{"x":{"y":1}}', '{"x":{"y":"-"}}\n{"x":{"y":2}}', "x.y", "`nulls`", True),
+        ("jsonl", events(900), events("1200"), "x[1].value.n", "`quoted_numbers`", True),
+        ("jsonl", events("900"), events("1200"), "x[1].value.n", "`quoted_numbers`", False),
+        ("jsonl", events(None), events("-5", "-7"), "x[1].value.n", "`quoted_numbers`", False),
+        ("jsonl", '{"x":"9.5"}', '{"x":"12.5"}', "x", "`quoted_numbers`", False),
+        ("jsonl", '{"y":1}', '{"y":2,"x":{"":"9","b":"12"}}', "x['b']", "`quoted_numbers`", False),
+    ],
+    ids=lambda value: repr(value)[-24:],
+)
+def test_a_doubt_is_noticed_whenever_its_file_comes(
+    engine, tmp_path, suffix, sound, doubtful, place, told, had_numbers
+):
+    before, sql = table_of(engine, tmp_path, sound, suffix=suffix), f"SELECT max({place}) FROM t"
+    (tmp_path / f"new.{suffix}").write_text(doubtful)
+    assert told in refusal(add(engine, tmp_path), sql)
+    if had_numbers:  # which a refresh never turns into text
+        assert f"new.{suffix}" in left_out(engine, tmp_path, before)
+    else:
+        refreshed = add(engine, tmp_path, before)
+        assert len(refreshed.chunks) == 2 and told in refusal(refreshed, sql)
 
 
 @pytest.mark.parametrize(

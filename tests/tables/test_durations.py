@@ -69,5 +69,6 @@ def test_nor_is_a_new_file_mixed_with_its_old_ones(db, folder):
 def test_a_pinned_file_that_has_gone_is_not_pruned_by_what_the_last_release_found(db):
     refusal = total(db, "drifted WHERE n = 0", allow_stale=False)
     assert re.search(r"1\.parquet: it is missing.*a refresh", refusal)
+    assert total(db, "drifted WHERE n = 0") == 5
     db.table("drifted").refresh()
     assert total(db, "drifted WHERE n = 0") == 5

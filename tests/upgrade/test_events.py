@@ -21,6 +21,8 @@ def test_the_benchmarks_jobs_are_right_and_lists_are_held_to_their_types():
     ):
         with pytest.raises(foresum.TableError, match=r"older release.*unfitting/2\.csv"):
             db.submit(ITEMS.format("unfitting")).result(90)
+        stale = db.submit(ITEMS.format("unfitting")).result(90, allow_stale=True)
+        assert stale[0][0].as_py() == 110  # of the two files that fit
         assert db.submit(ITEMS.format("fitting")).result(90, allow_stale=True)[0][0].as_py() == 113
 
         db.table("events").refresh(forget_absent=True).wait()

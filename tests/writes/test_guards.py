@@ -154,6 +154,9 @@ def test_a_restored_table_that_lacks_some_files_gives_no_answer_and_a_later_one_
         missing = operate.restore(cluster.config, tmp_path / "backup.tar").missing
         del lost["manifest"]  # which is written anew
         assert run(db, "FROM no_manifest ORDER BY 1") == [(0,), (1,), (2,), (3,)]
+        assert run(db, "SELECT count(*) FROM no_manifest") == [(4,)]
+        run(db, "INSERT INTO no_manifest VALUES (4)")
+        assert run(db, "FROM no_manifest ORDER BY 1") == [(n,) for n in range(5)]
         for name, files in lost.items():
             assert any(str(file) in missing[f"no_{name}"][0] for file in files)
             for sql in "SELECT count(*) FROM {}", "INSERT INTO {} VALUES (4)", "FROM {}":

@@ -1,6 +1,7 @@
 """On a node's PYTHONPATH, this makes shortcuts pay on a small table, and notes each use of one.
 
 FORESUM_USES names the file, which gets a line for each use that no job's log would show.
+If FORESUM_LACKS_PACKS is not empty, `verify` finds no stored pack.
 """
 
 import os
@@ -29,7 +30,8 @@ async def lack_packs(_, packs, __):
     return [pack.id for pack in packs]
 
 
-recount.ensure_packs = lack_packs
+if os.environ["FORESUM_LACKS_PACKS"]:
+    recount.ensure_packs = lack_packs
 
 
 def note(owner, function, name, is_use):

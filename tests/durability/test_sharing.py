@@ -150,6 +150,39 @@ async def test_a_budget_outlasts_its_jobs_and_its_coordinator(node, start):
     assert node.jobs.governor.groups.usage.today("team", time.time() + DAY) == 0
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a tombstone has no cost by epoch")
+async def test_a_deleted_jobs_last_bill_adds_to_what_its_earlier_owner_spent(node):
+    await node.jobs.submit("a", ANN, OWN)
+    await spend(node, "a", 2)
+    later = node.store.status("a").progress.epoch + 1
+    await node.ownership.bill(Bill("a", later, 1))
+    await node.jobs.delete("a")
+    await node.ownership.bill(Bill("a", later, 1.5))
+    assert spent(node) == {("ann", ""): (1, 3.5)}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is booked by its submit's clock")
+async def test_a_job_from_a_coordinator_that_is_a_day_behind_spends_todays_budget(
+    node, monkeypatch
+):
+    await set_group(node, "team", users=["ann"], daily_cost=5)
+    monkeypatch.setattr(pinning, "time", SimpleNamespace(time=lambda: time.time() - DAY))
+    await node.jobs.submit("a", ANN, OWN)
+    await spend(node, "a", 6)
+    await node.jobs.governor.enforce(time.time())
+    assert "daily budget" in node.store.status("a").progress.message
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it counts as running")
+async def test_a_job_that_waits_for_an_absent_holder_lets_its_groups_next_one_run(node):
+    await set_group(node, "team", users=["ann", "bob"], running_jobs=1)
+    await node.jobs.submit("a", ANN, OWN)
+    await node.jobs.submit("b", BOB, OWN)
+    epoch = node.store.status("a").progress.epoch
+    await node.store.settle(lambda v: rules.conclude(v, "a", epoch, "running", "", 0.0, "holder"))
+    assert node.jobs.governor.turns.is_due("b")
+
+
 async def test_the_queue_outlasts_its_coordinator(node, start):
     await set_group(node, "team", users=["ann"], running_jobs=1)
     for id in "ab":

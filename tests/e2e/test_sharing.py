@@ -56,6 +56,16 @@ def test_a_runaway_is_stopped_and_the_job_behind_it_then_runs(db, member, true_a
     assert list(found.values()) == [member.name, member.name, pytest.approx(cost, rel=0.2)]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a rename marks it as made")
+def test_an_upload_is_still_free_of_its_groups_limits_once_it_is_renamed(db, member):
+    db.set_group(member.name, deadline=600)
+    member.upload("free_rates", {"x": [1]})
+    member.submit("ALTER TABLE free_rates RENAME TO old_free_rates").result()
+    (job := member.submit("SELECT sum(x) FROM old_free_rates")).result()
+    member.table("old_free_rates").drop()
+    assert job.compiled().job.request.deadline is None
+
+
 def test_builds_are_booked_too(db):
     eventually(
         lambda: any(x["label"] == "build of events" and x["cost"] for x in db.system("usage"))

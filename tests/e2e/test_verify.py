@@ -102,6 +102,16 @@ def test_an_estimate_is_verified_from_the_files_once_its_samples_have_gone(ad_lo
         assert job.verify() == []
 
 
+@pytest.mark.xfail(raises=foresum.Error, strict=True, reason="it does not record its samples")
+def test_an_estimate_is_verified_after_its_job_has_moved_to_newer_samples(db, monkeypatch):
+    """A real move races with the job, so only its mark on the job's record is made here."""
+    job = db.submit(SPEND, error=0.5, stop_when_ready=True, reuse=False)
+    estimate, compiled = job.wait_ready(), job.compiled()
+    moved = replace(compiled.job, left=(compiled.job.table,), rehomed=1)
+    monkeypatch.setattr(job, "compiled", lambda: replace(compiled, job=moved))
+    assert job.verify(estimate.version) == []
+
+
 def test_a_recount_cannot_name_a_file_outside_the_job(db, shared_cluster, tmp_path):
     job = db.submit(SPEND)
     task = Scan([Chunk(0, str(tmp_path / "other.parquet"), "", 1)], 0, 0)

@@ -156,3 +156,14 @@ def test_on_shared_storage_a_chmod_does_not_make_its_bytes_count(pool, mapped):
         table.refresh()
         total, why = pool.stale_total()
         assert why or total == int(VALUES.sum())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for a new file")
+def test_with_no_replica_a_rename_does_not_make_its_bytes_count(pool, mapped):
+    table = pool.add()
+    mapped[MIDDLE] ^= 8
+    pool.path(0).rename(pool.path(0, "b.parquet"))
+    with suppress(foresum.TableError):
+        table.refresh()
+        total, why = pool.stale_total()
+        assert why or total == int(VALUES.sum())

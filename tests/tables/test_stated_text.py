@@ -41,6 +41,12 @@ def test_text_must_plainly_be_of_its_type(
         read(engine, tmp_path_factory.mktemp("odd"), source, odd, kind)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it is read as infinity")
+def test_a_number_that_is_too_large_for_a_stated_double_is_refused(engine, tmp_path):
+    with pytest.raises(Error, match=r"stated to be|does not hold"):
+        read(engine, tmp_path, "csv", "1e999", "DOUBLE")
+
+
 def test_only_0_and_1_are_booleans(engine, tmp_path):
     path, options = tmp_path / "a.parquet", {"types": {"x": "BOOLEAN"}}
     table = add(engine, write(path, {"x": [0, 1, None]}), **options)

@@ -30,7 +30,17 @@ plain numbers in text, whatever their names, so those are judged at once. Its fi
 
 - One file with other text in that place makes it plain text. Otherwise a small file of one number would stop every
   query that sorts a log's search terms.
-- A table that is made of such a column has plain text.
+- A table that is made of such a column has plain text. See Writes.
+
+## Writes
+
+A copy lost the doubt, so a file that 0.6.0 had refused gave 900 for 1200.
+
+| Option | Result |
+| --- | --- |
+| Carry the doubt into the made table | Right, but not built: lookups and Parquet files have no place to store it. |
+| Refuse to store any doubtful text | It would stop each 0.6.0 program that makes a table with quoted ids. |
+| Refuse to store what 0.6.0 refused to add | Chosen. The list of names is back for this alone, and no longer takes `VERIFIED` for `VER`. |
 
 ## Identical files
 

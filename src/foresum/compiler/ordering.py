@@ -1,7 +1,8 @@
 """Refuses a query that orders text which may be meant as numbers or dates: see `tables.doubts`.
 
 Such text is followed from its scan through all that hands on a value as it is. Whatever else a
-query makes of it, as by a cast or by `|| ''`, is the analyst's own reading.
+query makes of it, as by a cast or by `|| ''`, is the analyst's own reading. A made table
+keeps no doubts, so a write is refused if it stores such text that is likely to be amounts.
 """
 
 import re
@@ -36,26 +37,33 @@ _BY_SECOND = re.compile(r"arg_?(min|max)\w*|(min|max)_by")
 _OF_LIST = re.compile(r"(list|array)_aggr(egate)?|aggregate")
 _MAPS = re.compile(r"(list|array)_(apply|transform)|apply")
 _HANDS_ON = re.compile(
-    r"(try_)?cast|case|coalesce|nullif|[lr]?trim|replace|lower|upper|->>?|json_extract\w*|row|"
+    r"(try_)?cast|case|if|coalesce|nullif|[lr]?trim|replace|lower|upper|unpivot_list|row|"
     r"flatten|map_(extract\w*|values)|element_at|(list|array)_(?!to_string)\w+|filter|list|"
     r"first|last|any_value|arbitrary|mode|lag|lead|(first|last|nth)_value|arg_?(min|max)\w*|"
     r"(min|max)_by|min|max"
 )
 _TEXT = re.compile(r"(VARCHAR|JSON)(\[\d*\])*|TUPLE\(.*\)")
-_DIGITS = re.compile(r"'(\d+)(\.\d*)?'")
+_DIGITS = re.compile(r"(?='|.* AS VARCHAR\)$)(?:\w*CAST\()*'?(\d+)(\.\d*)?'?( AS VARCHAR\))*")
+"""A constant that is a number as text, by its quotes or by a cast."""
+_OF_JSON = re.compile(r"->>?|json_(extract\w*|value)")
+_KEY = r"[^\W\d]\w*"
+_PLAIN_PATH = re.compile(rf"\d+|'({_KEY}|\$(\.{_KEY}|\[\d+\])*)'")
 
 
-def refuse_doubtful_order(tree: Tree, doubts: Mapping[str, Sequence[Doubt]]) -> None:
-    """`doubts` are by table. A SUMMARIZE shows each column's type beside its range."""
-    if not tree.has_summary:
-        tracer = _Tracer(doubts)
-        for rel in (*tree.ctes.values(), tree.root):
-            tracer.visit(rel)
+def refuse_doubtful_order(
+    tree: Tree, doubts: Mapping[str, Sequence[Doubt]], is_stored: bool
+) -> None:
+    """`doubts` are by table. The answer `is_stored` if it becomes rows of a table."""
+    tracer = _Tracer(doubts, tree.has_summary)
+    for rel in (*tree.ctes.values(), tree.root):
+        tracer.visit(rel)
+    if is_stored:
+        tracer.refuse_storing(tree.root.columns)
 
 
 class _Tracer:
-    def __init__(self, doubts: Mapping[str, Sequence[Doubt]]) -> None:
-        self._doubts, self._held = doubts, dict[Expr, Held]()
+    def __init__(self, doubts: Mapping[str, Sequence[Doubt]], has_summary: bool) -> None:
+        self._doubts, self._held, self._has_summary = doubts, dict[Expr, Held](), has_summary
 
     def visit(self, rel: Rel) -> None:
         for each in rel.inputs:
@@ -70,11 +78,20 @@ class _Tracer:
             self._held[column] = self._held.get(column, set()) | self._of(value)
         if isinstance(rel, Sort | Limit | Window):
             self._sorted_by(rel.order)
-        if isinstance(rel, Aggregate | Window):
+        if isinstance(rel, Aggregate | Window) and not self._is_summary(rel):
             self._held |= {column: self._of_call(call) for column, call in rel.calls.items()}
         if isinstance(rel, Join | Subquery):
             for left, operator, right in rel.pairs if isinstance(rel, Join) else rel.tests:
                 self._of(Expr("", "BOOLEAN", (left, right), operator))
+
+    def refuse_storing(self, columns: Iterable[Expr]) -> None:
+        if found := {doubt for x in columns for _, doubt in self._of(x) if doubt.is_amount}:
+            raise _refusal("This statement would store", "store", min(found, key=lambda d: d.name))
+
+    def _is_summary(self, rel: Aggregate | Window) -> bool:
+        """A SUMMARIZE shows each column's type beside its range."""
+        calls = rel.calls.values()
+        return self._has_summary and any(call.name == "approx_count_distinct" for call in calls)
 
     def _of(self, x: Expr) -> Held:
         if not x.args:
@@ -82,8 +99,12 @@ class _Tracer:
         name, first = x.name.lower(), self._of(x.args[0])
         for each in (arg for arg in x.args if arg.type == "LAMBDA"):
             self._held |= {p: first for p in each.walk() if p.name == "parameter"}
+        if "MAP(" in x.args[0].type and ("JSON" in x.type or _OF_JSON.fullmatch(name)):
+            first = _anywhere(first)  # as JSON, a map's keys are steps of a path too
         held = [first, *map(self._of, x.args[1:])]
-        if name == "struct_extract":
+        if _OF_JSON.fullmatch(name):
+            return _at_path(first, x.args[-1].sql)
+        if name == "struct_extract" or _is_field(x):
             key = x.args[1].sql.lower()
             return {(keys[1:], doubt) for keys, doubt in first if keys[:1] == (key,)}
         if name == "struct_pack":
@@ -121,12 +142,34 @@ class _Tracer:
         widths |= {doubt.width for doubt in found}
         if found and (0 in widths or len(widths) > 1):
             doubt = min(found, key=lambda doubt: (doubt.width, doubt.name))
-            raise QueryError(
-                f"This query orders {doubt.name}, which is text, so that 900 would be greater than "
-                f"1200, and 12/31/2026 than 01/15/2027. Convert it, as with TRY_CAST({doubt.name} "
-                f"AS DOUBLE) or strptime. To order it as text, write {doubt.name} || ''."
-                f"\n\n{doubt.note}"
-            )
+            raise _refusal("This query orders", "order", doubt)
+
+
+def _refusal(opening: str, verb: str, doubt: Doubt) -> QueryError:
+    return QueryError(
+        f"{opening} {doubt.name}, which is text, so that 900 would be greater than "
+        f"1200, and 12/31/2026 than 01/15/2027. Convert it, as with TRY_CAST({doubt.name} "
+        f"AS DOUBLE) or strptime. To {verb} it as text, write {doubt.name} || ''."
+        f"\n\n{doubt.note}"
+    )
+
+
+def _is_field(x: Expr) -> bool:
+    """Whether it is a subscript such as `user['name']`."""
+    is_subscript = x.name == "array_extract" and x.args[1].name == "constant"
+    return is_subscript and x.args[1].sql.startswith("'") and not _TEXT.fullmatch(x.args[0].type)
+
+
+def _at_path(held: Held, path: str) -> Held:
+    """A path that is not plain may lead to any field."""
+    if not _PLAIN_PATH.fullmatch(path):
+        return _anywhere(held)
+    steps = _keys(re.findall(_KEY, path))
+    return {(k[len(steps) :], doubt) for k, doubt in held if k[: len(steps)] == steps[: len(k)]}
+
+
+def _anywhere(held: Held) -> Held:
+    return {((), doubt) for _, doubt in held}
 
 
 def _keys(route: Iterable[str | None]) -> tuple[str, ...]:

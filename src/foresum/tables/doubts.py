@@ -4,6 +4,7 @@ Nothing tells a label from an amount, so such a place stays text, as it was writ
 that orders it is refused: see `compiler.ordering`.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -13,6 +14,13 @@ from foresum.model.table import Column, Figures, Layout, Route
 from foresum.tables.conversion import inner_types
 from foresum.tables.schema import UNTYPED, is_temporal
 
+_LABEL = re.compile(
+    r"(?:^|[\W_])(?i:u?u?ids?|guid|key|code|zip|postal|phone|sku|version|ver|build|name|string)"
+    r"(?:$|[\W_]|(?<=[a-z])[A-Z]|[A-Z][a-z])|[a-z](?:Id|ID|Key|Code|Version|Name)s?$|"
+    r"(?i:zipcode|postcode|userid)"
+)
+"""A name under which digits may be copied into a table as text."""
+
 
 class Doubt(NamedTuple):
     route: Route
@@ -20,6 +28,8 @@ class Doubt(NamedTuple):
     """If all its numbers have so many digits, text sorts them rightly among themselves. Else 0."""
     reason: str
     remedy: str
+    is_amount: bool = False
+    """Whether it has plain numbers that text would misorder, and no label's name."""
 
     @property
     def name(self) -> str:
@@ -49,7 +59,9 @@ def doubts_of(layout: Layout) -> Iterator[Doubt]:
         if (name := spelt.get(route[0] or "")) and (widths or kinds) and not is_text:
             one = max(found.values(), key=lambda one: (one.form, one.words))
             width = 0 if kinds or len(widths) > 1 or one.words else min(widths)
-            yield Doubt((name, *one.route[1:]), width, *_explained(one, layout))
+            is_label = _LABEL.search(next(key for key in reversed(one.route) if key is not None))
+            is_amount = not (width or one.form or is_label or any(map(is_temporal, kinds)))
+            yield Doubt((name, *one.route[1:]), width, *_explained(one, layout), is_amount)
     for one in layout.figures:
         if name := spelt.get((one.route[0] or "").lower()):
             yield Doubt((name,), one.width or 0, *_explained(one, layout))

@@ -106,7 +106,7 @@ def choose(engine: Engine, query: Query, of_leaf: OfLeaf[T]) -> Route[T] | Whole
     """Raises `QueryError` if the query is refused, or `NeedsRows` if stored rows might serve."""
     job, refusal = query.job, None
     if any(has_figures(each.table.layout) for each in query.tables):
-        scripts.refuse_doubts(query.question)
+        scripts.refuse_doubts(query.question, is_stored=job.makes is not None)
     if len(query.tables) == 1 and not job.unloads:
         source, kept = query.source, partials.read(query.kept)
         plan = partials.plan_in(source, kept) or _attempt(engine, plan_of, source)

@@ -86,7 +86,7 @@ def reads_of(engine: Engine, question: Question) -> ColumnsByTable:
     return columns_read(engine, question.request.sql, tables)
 
 
-def refuse_doubts(question: Question) -> None:
+def refuse_doubts(question: Question, is_stored: bool = False) -> None:
     """Raises `QueryError` if the query orders text that may be meant as numbers or dates.
 
     It is judged as it was written, before any route adds orders of its own to break ties.
@@ -102,7 +102,7 @@ def refuse_doubts(question: Question) -> None:
             if error.is_unsupported:
                 continue
             return  # its route will say what is wrong
-        refuse_doubtful_order(tree, doubts)
+        refuse_doubtful_order(tree, doubts, is_stored)
         return
 
 

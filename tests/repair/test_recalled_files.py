@@ -36,3 +36,34 @@ def test_a_worker_that_saw_one_go_keeps_its_leftover_out(tmp_path):
                 pool.db.table(pool.name).refresh()
         pool.path(1, "part.parquet").unlink()
         eventually(lambda: pool.total() == 1111)
+
+
+@pytest.fixture(scope="module")
+def after_a_move(tmp_path_factory):
+    """The total and why it is stale, once a file has changed workers between backup and restore."""
+    folder = tmp_path_factory.mktemp("moved")
+    with rig.quick_cluster(folder, workers=2) as cluster:
+        pool, coordinator = rig.Pool(cluster, foresum.connect(cluster.url)), cluster.nodes[0]
+        pool.put([0, 1], "old.parquet", x=[1])
+        table = pool.add(copies=1, max_age=600)
+        operate.backup(cluster.config, folder / "backup.tar")
+        pool.put([0], "moved.parquet", x=[10])
+        table.refresh()
+        for node in coordinator, *pool.workers:
+            node.kill()
+        pool.path(0, "moved.parquet").rename(pool.path(1, "moved.parquet"))
+        shutil.rmtree(coordinator.folder)
+        coordinator.start()
+        pool.start_all()
+        pool.db = foresum.connect(cluster.url)
+        operate.restore(cluster.config, folder / "backup.tar")
+        try:
+            pool.db.table(pool.name).refresh()
+        except foresum.TableError as error:
+            return pool.stale_total()[0], str(error)
+        return pool.stale_total()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="its first worker saw it go, as if it had ended")
+def test_a_moved_file_counts(after_a_move):
+    assert after_a_move == (11, "")

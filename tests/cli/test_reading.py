@@ -47,8 +47,19 @@ def test_the_shell_counts_a_file_as_soon_as_it_is_there(folder, name):
             print(f"SELECT count(*) AS marked FROM {name};", file=shell.stdin, flush=True)
             next(line for line in shell.stdout if "marked" in line)
             assert int(shell.stdout.readline()) == count
-            (folder / "draft").write_text("x\n1\n")
+            (folder / "draft").write_text(f"x\n{count + 1}\n")
             (folder / "draft").rename(logs / f"{count}.csv")
+
+
+def test_identical_files_count_only_if_that_is_asked_for(folder):
+    (logs := folder / "logs").mkdir()
+    for number in range(3):
+        (logs / f"{number}.csv").write_text("x\n1\n")
+    query = [*FORESUM, "query", "--workers=1", "--format=csv", "SELECT count(*) n FROM 'logs'"]
+    told = subprocess.run([*query, "--accept-duplicates"], capture_output=True, text=True)
+    assert told.stdout.split()[1:] == ["3"]
+    told = subprocess.run(query, capture_output=True, text=True)
+    assert told.returncode and "has the same bytes as" in told.stderr
 
 
 def test_ctrl_c_ends_a_piped_shell_before_its_next_statement(shared_cluster, db):

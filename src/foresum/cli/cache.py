@@ -49,9 +49,15 @@ class CacheEntry:
 
     @classmethod
     def open(
-        cls, cache: Path, most_bytes: int, workers: int, tables: dict[str, str]
+        cls,
+        cache: Path,
+        most_bytes: int,
+        workers: int,
+        tables: dict[str, str],
+        may_repeat: bool = False,
     ) -> "CacheEntry":
         places = [pair for pair in _settings() if not any(word in pair[0] for word in SECRETS)]
+        places += [("accept_duplicates", "true")] * may_repeat
         folder = cache.absolute() / _digest(Path.cwd(), sorted(tables.items()), workers, places)
         cache.mkdir(0o700, parents=True, exist_ok=True)
         folder.mkdir(0o700, exist_ok=True)

@@ -52,6 +52,7 @@ class Embedded(NamedTuple):
     workers: int | None
     cache_folder: Path
     cache_mb: int
+    accept_duplicates: bool
 
 
 def stack(*decorators: Callable[[Command], Command]) -> Callable[[Command], Command]:
@@ -114,6 +115,9 @@ def with_embedded(command: Command) -> Command:
         default=10_240,
         show_default=True,
         help="The most that it may keep. 0 does without it.",
+    )
+    @click.option(
+        "--accept-duplicates", is_flag=True, help="Without --url: count files that repeat."
     )
     @wraps(command)
     def gather(**given: Any) -> None:

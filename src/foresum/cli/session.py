@@ -19,7 +19,6 @@ import click
 from foresum.cli.cache import CacheEntry
 from foresum.cli.options import Address, Embedded
 from foresum.model.errors import NotFound, QueryError, TableError
-from foresum.model.table import TYPED_EARLIER
 from foresum.system import usable_cores
 
 if TYPE_CHECKING:
@@ -84,11 +83,12 @@ class Session:
             return self.db.submit(sql, prefetch=True, **options)
 
     def _visit_cache(self) -> str | None:
-        tables, workers, folder, most_mb = self._embedded
+        tables, workers, folder, most_mb, may_repeat = self._embedded
         if not most_mb:
             return None
         try:
-            entry = CacheEntry.open(folder, most_mb << 20, workers or usable_cores(), tables)
+            workers = workers or usable_cores()
+            entry = CacheEntry.open(folder, most_mb << 20, workers, tables, may_repeat)
             url: str = self._keep(entry.visit(_load_libraries))
         except OSError as error:
             _say(f"Going on without the cache: {error}")
@@ -118,12 +118,18 @@ class Session:
 
     def _add(self, name: str, source: str) -> None:
         """A table that is known is refreshed. Whatever that cannot take, adding it anew judges."""
+        from foresum.model.table import TYPED_EARLIER
+
         with suppress(NotFound, TableError):
             if (known := self.db.table(name)).name == name:
                 known = known.refresh()
                 if not any(TYPED_EARLIER in note for note in known.info.warnings):
                     return self._tell_of(known)
-        return self._tell_of(self.db.add_table(name, source, samples=False, replace=True))
+        may_repeat = self._embedded.accept_duplicates
+        table = self.db.add_table(
+            name, source, samples=False, replace=True, accept_duplicates=may_repeat
+        )
+        return self._tell_of(table)
 
     def _tell_of(self, table: "Table") -> None:
         entry, info = self._entry, table.info

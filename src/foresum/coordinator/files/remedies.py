@@ -31,8 +31,8 @@ def for_lost(table: str, lost: Lost, places: SourceState, call: str = "refresh")
         if vanished := {path for path, top in tops.items() if top == UNWITNESSED}:
             told.append(
                 f"{in_brief(vanished)} may have been deleted on {holder}, and has no other copy "
-                f"(put it back or, if it was deleted, run {_refresh(table, '--remove-doubted')}"
-                f"{_scope(len(places.doubted))})"
+                "(put it back or, if it was deleted or replaced, run "
+                f"{_refresh(table, '--remove-doubted')}{_scope(len(places.doubted))})"
             )
         if paths := tops.keys() - vanished:
             disks = in_brief({tops[path] for path in paths} - {"."})
@@ -66,7 +66,8 @@ def for_doubted(table: Table, places: SourceState) -> list[str]:
         return []
     return [
         f"{in_brief(own)} may have been deleted on {in_brief(set(own.values()))}, and counts from "
-        f"its other copies (if it was deleted, run {_refresh(table.name, '--remove-doubted')}, or "
+        "its other copies (if it was deleted or replaced, run "
+        f"{_refresh(table.name, '--remove-doubted')}, or "
         f"else {_refresh(table.name, '--keep-doubted')}{_scope(len(every))})"
     ]
 

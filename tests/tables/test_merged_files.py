@@ -41,6 +41,18 @@ def test_a_digest_ignores_order_and_format_and_nothing_else(engine, tmp_path):
         assert (digest(engine, tmp_path / name) == wanted) == name.startswith("a."), name
 
 
+def test_no_two_numbers_have_one_digest(engine, tmp_path):
+    """DuckDB's hash of a wide integer is 0 if its halves are equal."""
+
+    def of(value, kind):
+        return digest(engine, write(tmp_path / "a.parquet", {"x": pa.array([value, 5], kind)}))
+
+    wholes = [of(value, pa.int64()) for value in (0, -1, 1)]
+    assert wholes == [of(value, pa.float64()) for value in (0, -1, 1)]
+    assert of(1 << 63, pa.uint64()) == of(2.0**63, pa.float64())
+    assert len({*wholes, of(2.0**64, pa.float64()), of(1 << 63, pa.uint64())}) == 5
+
+
 @pytest.mark.parametrize(
     ("count", "rows", "merged"),
     [(5, 10, [0, 2, 3]), (40, 10, range(7, 31)), (4, 400_000, [1, 2, 3])],

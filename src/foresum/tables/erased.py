@@ -35,6 +35,7 @@ from pyroaring import BitMap
 
 from foresum.model.errors import ChunkError
 from foresum.model.table import Chunk, Column, Shape, Table
+from foresum.tables import merges
 from foresum.tables.inspection import Findings, identify
 from foresum.tables.sources.mounts import folder_of, with_parents
 
@@ -240,7 +241,28 @@ class Screen:
         if len(erased := np.setdiff1d(erased, self.departed)) and self.table:
             erased = np.setdiff1d(erased, digests_in(self.table))
         linked = {int(d) for d in erased if np.isin(self.erased ^ d, self.erased).any()}
-        return {copy for copy, rows in own.items() if rows in linked}
+        copies = {copy for copy, rows in own.items() if rows in linked}
+        return copies - self._merged(findings, copies)
+
+    def _merged(
+        self, findings: list[tuple[str, Findings]], copies: set[tuple[str, str]]
+    ) -> set[tuple[str, str]]:
+        """Those of the copies whose rows all count, in several files: the erased one was split."""
+        if not (copies and self.table):
+            return set()
+        shapes, new = list(self.table.layout.shapes), []
+        for holder, group in ((h, group) for h, found in findings for group in found.groups):
+            for file, rows in zip(group.files, group.summaries["rows"].to_pylist(), strict=True):
+                if (holder, file.path) in copies:
+                    chunk = Chunk(-1, file.path, "", file.size, (holder,), shape=len(shapes))
+                    chunk = replace(chunk, rows_digest=group.rows_digests[file.path])
+                    new.append(merges.Sized(chunk, rows))
+            shapes.append(group.shape)
+        return {
+            (merged.holders[0], merged.path)
+            for merged, parts in merges.find(merges.sized(self.table), [], new, shapes)
+            if sum(part.rows_digest for part in parts if part.id >= 0) % 2**64 == merged.rows_digest
+        }
 
     def _in_folder(self, holder: str, folder: str) -> float:
         scopes = folder, *(f"{above}/" for above in with_parents([folder]))

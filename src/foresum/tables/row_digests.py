@@ -47,13 +47,19 @@ def _term(column: Column) -> str:
     """A null is as a missing column, and a number or a time is the same in any type that has it."""
     value, kind = quote(column.name), column.type
     if kind in INTEGERS:
-        hashed = f"hash(TRY_CAST({value} AS HUGEINT))"
+        hashed = _of_whole(value)
     elif kind in FLOATS:
         whole = f"TRY_CAST({value} AS HUGEINT)"
-        hashed = f"if({whole}::DOUBLE = {value}, hash({whole}), hash({value}::DOUBLE))"
+        hashed = f"if({whole}::DOUBLE = {value}, {_of_whole(whole)}, hash({value}::DOUBLE))"
     elif is_moment(kind) and "_NS" not in kind:
         hashed = f"if(isfinite({value}), hash(epoch_us({value})), hash({value}::VARCHAR))"
     else:
         hashed = f"hash({value}::VARCHAR)"
     name = int.from_bytes(blake2b(column.name.lower().encode(), digest_size=7).digest())
     return f"if({value} IS NULL, 0::UBIGINT, hash(xor({hashed}, {name}::UBIGINT)))"
+
+
+def _of_whole(value: str) -> str:
+    """DuckDB hashes a HUGEINT by the XOR of its halves' hashes, which takes -1 for 0."""
+    narrow = f"TRY_CAST({value} AS BIGINT)"
+    return f"if({narrow} IS NULL, hash({value}::VARCHAR), hash({narrow}))"

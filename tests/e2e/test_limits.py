@@ -60,7 +60,7 @@ def test_a_job_warns_of_a_deadline_that_it_then_misses(db, ad_log, tmp_path):
     """The disks make it take minutes. A first job shows how soon this machine can know that."""
     for number, chunk in enumerate(40 * sorted(ad_log.glob("*.parquet"))):
         (tmp_path / f"{number}.parquet").symlink_to(chunk)
-    db.add_table("long", tmp_path, samples=False)
+    db.add_table("long", tmp_path, samples=False, accept_duplicates=True)
     sql, began = EVERYTHING.replace("events", "long"), time.monotonic()
     first = db.submit(sql, deadline=PATIENCE)
     eventually(lambda: "not expected" in first.refresh().message)

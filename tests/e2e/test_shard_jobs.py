@@ -97,8 +97,8 @@ def zeros(db, tmp_path_factory):
         x, b = ("i", "i % 3 + 1") if number else ("NULL::BIGINT", "i % 3")
         rows = f"SELECT i % 5000 AS user_id, {x} AS x, i AS a, {b} AS b FROM range(20000) r(i)"
         duckdb.execute(f"COPY ({rows}) TO '{folder}/{number}.parquet'")
-    db.add_table("zeros", folder, seed=1).wait()
-    db.add_table("plain_zeros", folder, samples=False)
+    db.add_table("zeros", folder, seed=1, accept_duplicates=True).wait()
+    db.add_table("plain_zeros", folder, samples=False, accept_duplicates=True)
     return folder
 
 

@@ -17,7 +17,7 @@ def codes(shared_cluster, tmp_path_factory):
         texts = [str(row) if number else "unknown" for row in range(ROWS)]
         pq.write_table(pa.table({"code": texts}), folder / f"{number}.parquet")
     with foresum.connect(shared_cluster.url) as db:
-        table = db.add_table("codes", folder, seed=1).wait()
+        table = db.add_table("codes", folder, seed=1, accept_duplicates=True).wait()
         (folder / "0.parquet").unlink()
         table.refresh()
         yield db

@@ -185,3 +185,18 @@ def test_a_long_mean_keeps_its_digits_as_text_or_is_refused(pg):
     with suppress(errors.FeatureNotSupported):
         pg.execute("INSERT INTO t SELECT round(avg(n) OVER () * 0.5) FROM s")
         assert column(pg, "SELECT x FROM t") == ["899800890885019651"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is nudged across the tie")
+def test_a_total_of_sixteen_digits_that_is_just_under_a_tie_is_rounded_down(pg):
+    pg.execute("CREATE TABLE s AS SELECT 7931801499999999 AS ns; CREATE TABLE t (v bigint)")
+    with suppress(errors.FeatureNotSupported):
+        pg.execute("INSERT INTO t SELECT sum(ns) / 1e9 FROM s")
+        assert column(pg, "SELECT v FROM t") == [7931801]
+
+
+@pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="no tie is looked for")
+def test_a_long_total_can_be_divided_twice_into_an_integer(pg):
+    pg.execute("CREATE TABLE s AS SELECT 15990165798774490 AS ns; CREATE TABLE t (v bigint)")
+    pg.execute("INSERT INTO t SELECT sum(ns) / 1e9 / 60 FROM s")
+    assert column(pg, "SELECT v FROM t") == [266503]

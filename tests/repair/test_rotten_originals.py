@@ -87,7 +87,7 @@ def test_a_drain_reads_every_copy_that_stays(pool):
             maps.append(pages := stack.enter_context(mmap.mmap(file.fileno(), 0)))
             pages[MIDDLE] = pages[MIDDLE]
         pool.sound = pool.path(2).read_bytes()
-        pool.add(copies=2)
+        pool.add(copies=2, accept_duplicates=True)
         for pages in maps:
             pages[MIDDLE] ^= 8
         assert not drain(pool, 2)

@@ -64,6 +64,10 @@ def after_a_move(tmp_path_factory):
         return pool.stale_total()
 
 
+def test_a_moved_file_is_not_simply_to_be_deleted(after_a_move):
+    assert "only if it is a leftover" in after_a_move[1] and "after a move" in after_a_move[1]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="its first worker saw it go, as if it had ended")
 def test_a_moved_file_counts(after_a_move):
     assert after_a_move == (11, "")

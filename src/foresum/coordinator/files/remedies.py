@@ -82,7 +82,8 @@ def for_refused(table: str, copies: Mapping[tuple[str, str], Refusal]) -> list[s
     for (holder, path), why in copies.items():
         alike[holder, why].append(path)
     return [
-        f"{in_brief(paths)} on {holder} {REFUSALS[why]} (delete that copy or, to count it, run "
+        f"{in_brief(paths)} on {holder} {REFUSALS[why]} (delete that copy only if it is a "
+        "leftover, as there may be no other. To count it, as after a move, run "
         f"{_for_first(table, '--accept', paths)})"
         for (holder, why), paths in alike.items()
     ]

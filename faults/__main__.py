@@ -305,15 +305,23 @@ def at_each_step(
 @out_option
 @click.option("--only", type=click.Choice(list(commits.BLOWS)), multiple=True, help="Just these.")
 @click.option("--s3", is_flag=True, help="Keep the table's files in S3, and not in a folder.")
+@click.option("--in-turn", is_flag=True, help="Aim at INSERTs that keep their turns and share.")
 @click.option("--plant", type=click.Choice(["blind_edit"]), help="A bug, to see it caught.")
 @seed_option
 def racing_edits(
-    data: Path, out: Path, only: tuple[str, ...], s3: bool, plant: str | None, seed: int
+    data: Path,
+    out: Path,
+    only: tuple[str, ...],
+    s3: bool,
+    in_turn: bool,
+    plant: str | None,
+    seed: int,
 ) -> None:
     """Race INSERTs and DELETEs, strike each step of their commits, and count their rows."""
     place = f"s3://{commits.BUCKET}" if s3 else f"{out}/copies"
     settings = f"{edits.SETTINGS}outputs = ['{place}']"
-    with _rounds(edits.Rounds, out, only, settings, plant, seed) as (played, db, kinds):
+    of = edits.RoundsInTurn if in_turn else edits.Rounds
+    with _rounds(of, out, only, settings, plant, seed) as (played, db, kinds):
         played.begin(db)
         for kind in kinds:
             played.play(db, kind)

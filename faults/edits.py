@@ -7,9 +7,10 @@ files that no table has must have gone.
 """
 
 import threading
+import time
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
+from itertools import count, product
 from random import Random
 from typing import Any, Literal
 
@@ -19,7 +20,8 @@ from pyiceberg.table import StaticTable
 import foresum
 from faults import commits
 from faults.beside import PATIENCE, insist
-from faults.record import ANSWER, Asked
+from faults.cluster import wait_until
+from faults.record import ANSWER, MISS, Asked, Fault
 from faults.told import Rows, Write, around
 
 LOOKUP, FILES = "small", "large"
@@ -29,7 +31,8 @@ STEPS = {
     LOOKUP: around("record", "commit"),
     FILES: around("open", "record", "snapshot", "survey", "commit"),
 }
-ROWS, RACERS = 5, 2
+ROWS, RACERS, CARRIED = 5, 2, 2
+IN_TURN = "in turn"
 
 
 @dataclass(eq=False)
@@ -86,6 +89,15 @@ class Rounds(commits.Rounds):
                 rows = f"SELECT tag, range, 0 FROM unnest({some}) t(tag), range({ROWS})"
                 self._db.submit(f"INSERT INTO {table} {rows}").result(PATIENCE)
 
+    def _racing(self) -> list[list[Edit]]:
+        def racer(table: str) -> Edit:
+            name = f"racer_{next(self._racers)}"
+            return drawn(name, table, self._dice.choice(KINDS), "", self._dice)
+
+        lines = [[racer(table) for _ in range(12)] for table in STEPS for _ in range(RACERS)]
+        self._fill([edit for line in lines for edit in line])
+        return lines
+
     def _strike(self, kind: str, writes: list[Write]) -> None:
         def race(edits: list[Edit]) -> None:
             for edit in edits:
@@ -93,13 +105,7 @@ class Rounds(commits.Rounds):
                     self._writes[edit] = kind
                     edit.start(self.cluster.access, False).join(2 * PATIENCE)
 
-        def racer(table: str) -> Edit:
-            name = f"racer_{next(self._racers)}"
-            return drawn(name, table, self._dice.choice(KINDS), "", self._dice)
-
-        over = threading.Event()
-        lines = [[racer(table) for _ in range(12)] for table in STEPS for _ in range(RACERS)]
-        self._fill([edit for line in lines for edit in line])
+        over, lines = threading.Event(), self._racing()
         threads = [threading.Thread(target=race, args=[line], daemon=True) for line in lines]
         for thread in threads:
             thread.start()
@@ -132,6 +138,50 @@ class Rounds(commits.Rounds):
             "s3.region": "us-east-1",
         }
         return StaticTable.from_metadata(insist(partial(db.table, FILES)).info.source, properties)
+
+
+class RoundsInTurn(Rounds):
+    """One INSERT is aimed at a time. It keeps its turns, and carries others in its commit."""
+
+    def begin(self, db: foresum.Connection) -> None:
+        (self._marks / IN_TURN).touch()
+        super().begin(db)
+
+    def play(self, db: foresum.Connection, kind: str) -> None:
+        for place in product(STEPS, around("commit")):
+            self._place, self._lines = place, super()._racing()  # while the tables are free
+            super().play(db, kind)
+            for edit, thread in self._carried.items():
+                thread.join(2 * PATIENCE)
+                if edit.told != "unknown":
+                    edit.look(db)
+                self._writes[edit] = kind
+
+    def _racing(self) -> list[list[Edit]]:
+        return self._lines
+
+    def _aimed(self, db: foresum.Connection) -> list[Write]:
+        return [self._insert(f"aimed_{next(self._numbers)}")]
+
+    def _insert(self, name: str) -> Edit:
+        table, step = self._place
+        return Edit(name, INSERT, step, "Postgres", None, table=table)
+
+    def _send(self, write: Write) -> threading.Thread:
+        def await_sharers(count: int) -> None:
+            sign = self._marks / f"{write.name}.shared by {count}"
+            if not wait_until(sign.exists, PATIENCE / 3):
+                self._record.add(Fault(f"{MISS}a commit of {count}", [], began, began))
+
+        (mark := self._marks / write.name).write_text(IN_TURN)
+        began, thread = time.monotonic(), write.start(self.cluster.access, True)
+        await_sharers(1)
+        others = [self._insert(f"carried_{next(self._racers)}") for _ in range(CARRIED)]
+        self._carried = {edit: edit.start(self.cluster.access, True) for edit in others}
+        await_sharers(1 + CARRIED)
+        (draft := self._marks / "draft").write_text(write.step)
+        draft.rename(mark)
+        return thread
 
 
 def _read(db: foresum.Connection, sql: str) -> list[tuple[Any, ...]]:

@@ -4,26 +4,27 @@ The folder that FORESUM_WAYPOINTS names has a file for each such write, which na
 write waits there until that file goes, and keeps touching another.
 
 So that many can wait at one step, three of the product's rules are changed: an aimed write takes no
-table's turn and shares no commit, and no write takes a quota's turn.
+table's turn and shares no commit, and no write takes a quota's turn. None is changed if the folder
+has the file "in turn". An aimed write can then also wait in its turn, for others to join it.
 """
 
 import asyncio
 import os
 import re
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
 
 NAME = re.compile(r"aimed_\d+")
 
 
-def is_held(text, step):
+def is_held(text, step, sign=lambda: "reached"):
     with suppress(FileNotFoundError):
         if found := NAME.search(text):
             mark = Path(os.environ["FORESUM_WAYPOINTS"], found[0])
             if mark.read_text() == step:
-                mark.with_suffix(".reached").touch()
+                mark.with_suffix(f".{sign()}").touch()
                 return True
     return False
 
@@ -76,7 +77,7 @@ def in_ledger(mirror, change):
     return None
 
 
-def install_for_edits():
+def install_for_edits(folder):
     """Many write one table, so a write is known by the text of the statement that is in hand."""
     from foresum.coordinator.catalog.entries import Entries
     from foresum.coordinator.catalog.quotas import STRIPES
@@ -89,7 +90,9 @@ def install_for_edits():
     from foresum.wire import Link
 
     def job_of(self, step):
-        text.set((job := find(self, step)).written.sql)
+        job = find(self, step)
+        if not (is_aimed() and is_in_turn()):  # or it would be known by one that it carries
+            text.set(job.written.sql)
         return job
 
     async def settling(self, submission, *rest):
@@ -100,23 +103,33 @@ def install_for_edits():
         for step in writes.steps:
             status = self._store.jobs.get(step.job)
             text.set(status.job.written.sql if status else text.get())
-        writes.is_aimed = is_aimed()
+        writes.is_exempt = is_exempt()
+        sharers.set(lambda: len(self._inserts.batch_of(writes)))
         return await commit(self, writes)
 
     def is_aimed():
         return NAME.search(text.get())
 
+    def is_exempt():
+        return is_aimed() and not is_in_turn()
+
     def awaited(names):
-        return () if is_aimed() else set(names).difference(STRIPES)
+        return names if is_in_turn() else () if is_aimed() else set(names).difference(STRIPES)
+
+    @asynccontextmanager
+    async def taking(self, names, *rest, **more):
+        async with take(self, awaited(names), *rest, **more) as insist:
+            while names and is_held(text.get(), "in turn", lambda: f"shared by {sharers.get()()}"):
+                await asyncio.sleep(0.05)
+            yield insist
 
     # An aimed write goes as one whose turn has lapsed, so that many can wait at the same step.
     # Any may wait in the turn for a quota, so none takes that.
     settle, commit, take, reserve = Submits._settle, Drafting.commit, Turns.of, Turns.reserve
-    may_share = Inserts._may_share
-    Submits._settle, Drafting.commit = settling, committing
-    Turns.of = lambda self, names, *rest, **more: take(self, awaited(names), *rest, **more)
-    Turns.reserve = lambda self, names, *rest: reserve(self, () if is_aimed() else names, *rest)
-    Inserts._may_share = lambda self, writes: not writes.is_aimed and may_share(self, writes)
+    may_share, is_in_turn, sharers = Inserts._may_share, (folder / "in turn").exists, ContextVar("")
+    Submits._settle, Drafting.commit, Turns.of = settling, committing, taking
+    Turns.reserve = lambda self, names, *rest: reserve(self, () if is_exempt() else names, *rest)
+    Inserts._may_share = lambda self, writes: not writes.is_exempt and may_share(self, writes)
     text, orders = ContextVar("text", default=""), {OpenStaging: "open", AddSnapshot: "snapshot"}
     find, Drafting._job = Drafting._job, job_of
     around(Link, "call", lambda _, o, *__: (text.get(), s) if (s := orders.get(type(o))) else None)
@@ -146,4 +159,4 @@ def install():
     for store in Bucket, Folder:
         before(store, "stage", "before stage", lambda store, *_: str(store._path))
     before(s3, "copy", "before _SUCCESS", lambda _, url: url * url.endswith("_SUCCESS"))
-    install_for_edits()
+    install_for_edits(Path(os.environ["FORESUM_WAYPOINTS"]))

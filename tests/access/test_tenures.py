@@ -69,14 +69,47 @@ def test_a_purge_stays_clean_through_later_loads_and_their_copies(users, name):
     assert root.last_purge(name).is_clean
 
 
-def test_a_purge_does_not_name_a_table_that_only_passed_through_the_same_name(users, name):
+@pytest.mark.parametrize("is_staged", [False, True])
+@pytest.mark.parametrize("is_backup_staged", [False, True])
+def test_a_purge_after_a_rename_names_the_kept_backup(users, name, is_staged, is_backup_staged):
+    root, ann, _ = users
+
+    def load(staging):
+        run(ann, f"CREATE TABLE {staging or name} AS SELECT 1 AS x")
+        if staging:
+            rename(ann, staging, name)
+
+    load(is_backup_staged and f"{name}_first")
+    run(ann, f"CREATE TABLE {name}_early AS FROM {name}")
+    rename(ann, name, f"{name}_backup")
+    load(is_staged and f"{name}_second")
+    run(ann, f"CREATE TABLE {name}_report AS FROM {name}_backup")
+    rename(ann, name, f"{name}_2")
+    purge, made = root.purge(f"{name}_2"), (f"{name}_backup", f"{name}_early", f"{name}_report")
+    assert purge.made_tables == made and not purge.is_clean
+    for table in made:
+        run(ann, f"DROP TABLE {table}")
+    for table in made:
+        root.purge(table)
+    assert root.last_purge(f"{name}_2").is_clean
+
+
+def test_a_table_that_has_left_a_name_is_not_read_in_its_later_tenure():
+    first, second = (Entry(name="t", guard=Guard(new_id(), "ann")) for _ in range(2))
+    view = renamed(view_of({key_of("t"): first}), "t", "backup")
+    view = renamed(view | view_of({key_of("t"): second}), "t", "u")
+    assert Identity(view, "u").is_among(origins_of(view, {"t": first}, makes=True).keys())
+
+
+def test_a_purge_names_only_the_tables_that_passed_through_the_same_name_first(users, name):
     root, ann, _ = users
     for each in "ab":
         run(ann, f"CREATE TABLE {name} AS SELECT 1 AS x")
         run(ann, f"INSERT INTO {name} VALUES (2)")
         rename(ann, name, f"{name}_{each}")
         run(ann, f"CREATE TABLE {name}_{each}_copy AS FROM {name}_{each}")
-    assert root.purge(f"{name}_b").made_tables == (f"{name}_b_copy",)
+    assert root.purge(f"{name}_a").made_tables == (f"{name}_a_copy",)
+    assert root.purge(f"{name}_b").made_tables == (f"{name}_a", f"{name}_a_copy", f"{name}_b_copy")
 
 
 @pytest.mark.parametrize("is_renamed_earlier", [False, True])
@@ -184,6 +217,17 @@ def test_a_purge_spares_a_live_table_that_once_had_the_name(users, name):
     rename(ann, name, f"{name}_anns")
     run(bob, f"CREATE TABLE {name} AS SELECT 2 AS x")
     assert not root.purge(name).made_tables
+
+
+@pytest.mark.xfail(reason="it cannot be told from a backup that a load has kept")
+def test_a_purge_does_not_name_a_table_that_only_passed_through_the_same_name(users, name):
+    root, ann, _ = users
+    for each in "ab":
+        run(ann, f"CREATE TABLE {name} AS SELECT 1 AS x")
+        run(ann, f"INSERT INTO {name} VALUES (2)")
+        rename(ann, name, f"{name}_{each}")
+        run(ann, f"CREATE TABLE {name}_{each}_copy AS FROM {name}_{each}")
+    assert root.purge(f"{name}_b").made_tables == (f"{name}_b_copy",)
 
 
 @pytest.mark.xfail(reason="a staging name cannot be told from a table's own former name")

@@ -15,8 +15,6 @@ from foresum.model.codec import decode
 
 STAMP = "at:"
 FIRST = 1
-BY_ID = math.inf
-"""For a table that has been renamed. Its record has its tenures, so its id says all."""
 Origins = Mapping[str, float]
 
 
@@ -30,9 +28,9 @@ def stamp(name: str, tenure: float) -> str:
 
 
 def stamps_among(marks: Iterable[str]) -> dict[str, tuple[float, str]]:
-    """By `origin_key`, the earliest tenure and its stamp."""
+    """By `origin_key`, the earliest tenure and its stamp. A table's name may look like one."""
     parts = ((mark, *mark.split(":")) for mark in marks if mark.startswith(STAMP))
-    found = ((p[2], (float(p[3]), p[0])) for p in parts if len(p) == 4 and _is_tenure(p[3]))
+    found = ((p[2], (float(p[3]), p[0])) for p in parts if len(p) == 4 and p[3].isdecimal())
     return dict(sorted(found, reverse=True))
 
 
@@ -53,8 +51,3 @@ def of_rows(origins: Origins) -> dict[str, float]:
     """Without the stamps of what a job only named."""
     idle = {mark for key, (_, mark) in stamps_among(origins).items() if key not in origins}
     return {key: rank for key, rank in origins.items() if key not in idle}
-
-
-def _is_tenure(text: str) -> bool:
-    """A table's name may look like a stamp."""
-    return text.isdecimal() or text == str(BY_ID)

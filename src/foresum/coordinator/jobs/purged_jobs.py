@@ -41,10 +41,10 @@ def origins_of(
     entries: Mapping[str, Entry],
     makes: bool,
     named: Iterable[str] = (),
-    is_renamed: bool = False,
+    leaves: int = 0,
 ) -> dict[str, float]:
     """The `Job.origins` of a job that reads these tables, has `named` any others, and perhaps
-    `makes` one. Or those of a table that `is_renamed`."""
+    `makes` one. Or those of a table that `leaves` this tenure of its name."""
     inherited = [entry.origins for entry in entries.values() if entry.origins]
     own = dict[str, float]()
     for name in filter(is_name, entries) if makes else ():
@@ -56,19 +56,20 @@ def origins_of(
     rank = _last_rank(view) if makes else 0.0
     must_stamp = makes and bool(rank or keys_under(view, FORMER_NAMES))
     for name in filter(is_name, {*entries, *named}):
-        tenure = tenures.BY_ID if is_renamed else _tenure_of(view, name, entries.get(name))
-        if must_stamp or tenure != tenures.FIRST or any(origin_key(name) in x for x in inherited):
+        read = entries.get(name)
+        tenure = leaves or _tenure_of(view, name, read)
+        is_renamed = leaves or (read and names_held(view, id_of(read.name, read.guard)))
+        is_inherited = any(origin_key(name) in origins for origins in inherited)
+        if must_stamp or is_renamed or is_inherited or tenure != tenures.FIRST:
             own[tenures.stamp(name, tenure)] = rank
     return tenures.merged(own, *inherited)
 
 
 def _tenure_of(view: View, name: str, read: Entry | None) -> float:
     tenure = tenures.current(view, name)
-    if read is None or read.guard.id == UNCOMMITTED:
+    if tenure == tenures.FIRST or read is None or read.guard.id == UNCOMMITTED:
         return tenure
-    if names_held(view, id := id_of(read.name, read.guard)):
-        return tenures.BY_ID
-    return tenure if tenure == tenures.FIRST or live_name(view, id, name) else tenures.FIRST
+    return tenure if live_name(view, id_of(read.name, read.guard), name) == name else tenures.FIRST
 
 
 def origins_by_id(view: View, tables: Iterable[Entry]) -> dict[str, float]:

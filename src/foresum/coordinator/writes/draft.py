@@ -224,7 +224,8 @@ class Draft:
         if new.view:
             self._require_no_circle(new.name, new.view)
         else:
-            origins = origins_of(self.view.base, {old.name: old}, makes=True, is_renamed=True)
+            tenure = tenures.current(self.view, old.name.lower())
+            origins = origins_of(self.view.base, {old.name: old}, makes=True, leaves=tenure)
             new = replace(new, origins=origins)
         id, record = identity.id_of(old.name, old.guard), self.view.get(grants_key(old.name))
         new = replace(new, guard=replace(old.guard, id=id), birth=old.birth or id)

@@ -29,10 +29,8 @@ def corrected(pool, copies):
     return table
 
 
-LIKE_ROT = pytest.mark.xfail(raises=REFUSED, reason="it looks like rot and then a chmod")
-
-
-@pytest.mark.parametrize("copies", [1, pytest.param(2, marks=LIKE_ROT)])
+@pytest.mark.xfail(raises=REFUSED, reason="it looks like rot and then a chmod")
+@pytest.mark.parametrize("copies", [1, 2])
 def test_a_correction_that_keeps_its_size_and_an_older_time_counts(pool, copies):
     corrected(pool, copies).refresh()
     assert pool.total() == 15
@@ -47,8 +45,7 @@ def test_beside_a_replica_it_waits_to_be_accepted(pool):
     assert pool.total() == 15
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="with no other copy, it is taken for a correction")
-def test_rot_and_then_a_chmod_is_told_from_a_correction(pool, mapped):
+def test_rot_and_then_a_chmod_is_not_taken_for_a_correction(pool, mapped):
     table = pool.add(copies=1)
     mapped[MIDDLE] ^= 8
     pool.path(0).chmod(0o600)

@@ -8,10 +8,10 @@
 **Cause:** Other bytes in the same inode, with no later modification time, were taken for damage, so that sound copies would be kept.
 That rule also held for a file with no other copy, where it kept nothing.
 
-**Fix:** The rule holds only if the file has another holder, present or not. Jobs then read that copy, and the table is stale until
-`accept`. The advice now says "deleted or replaced".
+**Tried:** To apply the rule only to a file that has another holder. The correction then counted, but so did a lone original that rots and
+is then touched, in a fresh answer. A wrong answer is worse than a job that fails and names its remedy, so that was undone.
 
-**Cost:** A lone original that rots and is then touched is taken as rewritten, as on shared storage. Its stamps are just those of the
-correction.
+**Still open:** Only the advice changed, to "deleted or replaced". To tell the two apart, chunks must store their modification times.
 
-**Test:** `test_a_correction_that_keeps_its_size_and_an_older_time_counts`, in `tests/repair/test_put_back.py`.
+**Tests:** `test_a_correction_that_keeps_its_size_and_an_older_time_counts`, an expected failure, and
+`test_rot_and_then_a_chmod_is_not_taken_for_a_correction`, in `tests/repair/test_put_back.py`.

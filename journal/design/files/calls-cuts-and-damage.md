@@ -38,8 +38,8 @@ newest version by chunk. With 20,000 files and five announcements a second, 0.6.
 Chunks store no modification time, and to add one would change every listing's digest. So the worker compares it with the stored
 change time instead: a file that has not been written since cannot have a later one. A `cp -p` of an older file of the same size, into
 the same inode, looks the same, and needs `accept`. On shared storage there is no sound replica to save, and such copies are more
-common than rot, so that was left as it is. The same holds for a file with one holder, which the first version overlooked: there the
-doubt saved nothing, and failed every job that read the file.
+common than rot, so that was left as it is. A file with one holder has no replica to save either, and its doubt fails the jobs that read it.
+That was kept, as the other choice is a wrong answer.
 
 ## A twin is no excuse
 

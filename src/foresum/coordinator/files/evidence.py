@@ -299,7 +299,7 @@ class Evidence:
             ):
                 stamps[holder][old.path] = old.stamp
                 now = inodes.get((holder, old.inode, old.size)) if old.inode else None
-                if now and self._can_be_spared(holder, old.path, now):
+                if now and (now == old.path or self._can_prove_rename(old.path, now)):
                     in_place[holder][old.path] = now
         away = {
             holder: list(files) for holder, files in self.former.items() if records[holder].is_disk
@@ -313,14 +313,9 @@ class Evidence:
             for path in paths:
                 self._end(holder, path)
 
-    def _can_be_spared(self, holder: str, old: str, new: str) -> bool:
-        """Whether it has other copies, which it would lose if damage were taken for its end.
-
-        `_find_continued` must also be able to prove a rename.
-        """
+    def _can_prove_rename(self, old: str, new: str) -> bool:
+        """Whether `_find_continued` can, and there are replicas that a wrong guess would cost."""
         chunk = self.table.by_path[old]
-        if new == old:
-            return bool({*chunk.holders, *self._originals(old)} - {holder})
         is_hashed = chunk.content or is_conclusive(chunk.path, chunk.size)
         return bool(chunk.replicas and is_hashed) and new not in self._ended
 

@@ -260,7 +260,9 @@ def _cast(reading: Reading, node: Node) -> Node | None:
     if re.match(r"time(stamp)?(tz)?\s*\(\s*[1245]", reading.written(target := node["type_expr"])):
         hint = "Write 0, 3 or 6."
         raise unsupported("Over Postgres, a time with that many places", place(target), hint)
-    if any(re.match(r"interval\s+\w", reading.written(x)) for x in walk(target) if "class" in x):
+    units = (re.match(r"interval\s+\w", reading.written(x)) for x in walk(target) if "class" in x)
+    whole = re.fullmatch(r"-?\d+ ([a-z]+?)s?", reading.text(node["child"]) or "")
+    if any(units) and not (whole and reading.written(target).split() == ["interval", whole[1]]):
         hint = "Write interval '90' minute, or date_trunc."
         raise unsupported("Over Postgres, a cast to an interval of some unit", place(node), hint)
     if target["type_name"].upper() == "TIME" and reading.type_of(node["child"]) == _INSTANT:

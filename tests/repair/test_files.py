@@ -129,7 +129,7 @@ def test_a_drain_hands_over_the_files_that_have_no_other_copy(pool):
     for worker, file in (0, "alone.csv"), (0, "shared.csv"), (1, "shared.csv"):
         pool.path(worker).parent.mkdir(parents=True, exist_ok=True)
         pool.path(worker, file).write_text("x\n1\n")
-    pool.add(copies=1)
+    pool.add(copies=1, accept_duplicates=True)
     pool.db.drain("worker-0")
     eventually(lambda: not pool.workers[0].is_running)
     assert pool.total() == 2 and len(pool.keepers()) == 1
